@@ -22,8 +22,8 @@ import (
 // its ID is empty, so that the item outlasts a drop of the document.
 const pendingNamespacePrefix = "\x00pending "
 
-// A WithdrawalCheck reports whether the credential or user called name has lost its access after receivedAt.
-type WithdrawalCheck func(name string, receivedAt time.Time) (bool, error)
+// A WithdrawalCheck reports whether a credential or user has lost the access to database that it had at receivedAt.
+type WithdrawalCheck func(database string, access Access, receivedAt time.Time) (bool, error)
 
 // SetWithdrawalCheck enables pending revisions. Without a check, none is stored or applied.
 func (s *Store) SetWithdrawalCheck(check WithdrawalCheck) {
@@ -39,7 +39,35 @@ type pendingRevision struct {
 	FormerAccess []Access  `json:"former_access"`
 	ReceivedAt   time.Time `json:"received_at"`
 	Edit         Edit      `json:"edit"`
+	// AwaitedItems names the pending live revisions that must be applied before this tombstone.
+	AwaitedItems []string `json:"awaited_items"`
 }
+
+var errWinnerRefused = fmt.Errorf("%w: the tombstone waits for a refused live revision of its document", ErrForbidden)
+
+// refusedLeaves holds the live revisions of one request that become pending, by document id.
+type refusedLeaves map[string][]*Edit
+
+func (r refusedLeaves) addEdit(edit *Edit) {
+	// The limit keeps the size of a request's pending revisions linear.
+	const maxAwaitedCount = 16
+	if !edit.Deleted && len(r[edit.ID]) < maxAwaitedCount {
+		r[edit.ID] = append(r[edit.ID], edit)
+	}
+}
+
+// listAwaited returns pendingRevision.AwaitedItems for edit. Without them, a resolution's tombstone would count as a deletion.
+func (r refusedLeaves) listAwaited(edit *Edit) (names []string) {
+	for _, live := range r[edit.ID] {
+		if edit.Deleted && !slices.Contains(edit.Path, live.Path[0]) {
+			names = append(names, formatPendingName(live))
+		}
+	}
+	return names
+}
+
+// formatPendingName returns the name of the item. In their order, tombstones follow live revisions, as orderEdits requires.
+func formatPendingName(edit *Edit) string { return fmt.Sprint(edit.Deleted, " ", edit.Path[0]) }
 
 // mayBecomeAllowed is false for a creation, which depends on no other revision.
 func (h *Handle) mayBecomeAllowed(edit *Edit) bool {
@@ -52,8 +80,8 @@ func (h *Handle) CheckUploadGrant() error {
 }
 
 // storePendingRevision keeps edit. Like a Merge, it becomes durable with the next fsync.
-func (h *Handle) storePendingRevision(edit *Edit) (item pinnedItem, err error) {
-	pending := pendingRevision{Access: h.access, ReceivedAt: time.Now(), Edit: *edit}
+func (h *Handle) storePendingRevision(edit *Edit, awaitedItems []string) (item pinnedItem, err error) {
+	pending := pendingRevision{Access: h.access, ReceivedAt: time.Now(), Edit: *edit, AwaitedItems: awaitedItems}
 	if h.listFormerAccess != nil {
 		if pending.FormerAccess, err = h.listFormerAccess(); err != nil {
 			return item, err
@@ -63,8 +91,7 @@ func (h *Handle) storePendingRevision(edit *Edit) (item pinnedItem, err error) {
 	if err != nil {
 		return item, err
 	}
-	// In the order of the names, tombstones follow live revisions, as orderEdits requires.
-	item = pinnedItem{pendingNamespacePrefix + h.access.Name, StagedKey{Group: edit.ID, Name: fmt.Sprint(edit.Deleted, " ", edit.Path[0])}}
+	item = pinnedItem{pendingNamespacePrefix + h.access.Name, StagedKey{Group: edit.ID, Name: formatPendingName(edit)}}
 	var leases []leaseKey
 	for _, attachment := range edit.Attachments {
 		leases = append(leases, leaseKey{buildPendingHolder(item), "", attachment.SHA256, attachment.Length})
@@ -83,12 +110,17 @@ func (h *Handle) deferRefusedEdits(edits []Edit, results []WriteResult) error {
 	if d.engine.store.withdrawalCheck.Load() == nil {
 		return nil
 	}
+	if !slices.ContainsFunc(results, func(result WriteResult) bool { return result.Err != nil }) {
+		return nil
+	}
 	var items []pinnedItem
-	for index := range edits {
+	refusedWinners := refusedLeaves{}
+	for _, index := range orderEdits(edits) {
 		if !errors.Is(results[index].Err, ErrForbidden) || !h.mayBecomeAllowed(&edits[index]) {
 			continue
 		}
-		item, err := h.storePendingRevision(&edits[index])
+		refusedWinners.addEdit(&edits[index])
+		item, err := h.storePendingRevision(&edits[index], refusedWinners.listAwaited(&edits[index]))
 		if err != nil {
 			return fmt.Errorf("store the pending revision of document %q: %w", edits[index].ID, err)
 		}
@@ -152,6 +184,7 @@ func (d *Database) applyPendingItems(items []pinnedItem) error {
 		return cmp.Or(strings.Compare(a.key.Name, b.key.Name), strings.Compare(a.namespace, b.namespace))
 	})
 	startSequence := d.feed.appliedSequence.Load()
+	refusedItems := map[pinnedItem]bool{}
 	for _, item := range items {
 		staging := Staging{&d.staging, item.namespace}
 		content, _, err := staging.ReadItem(item.key, MaxStagedBytes)
@@ -161,7 +194,10 @@ func (d *Database) applyPendingItems(items []pinnedItem) error {
 		if len(content) == 0 { // A concurrent review has applied it, or it is damaged and expires.
 			continue
 		}
-		isRefused, err := d.applyPendingRevision(content, startSequence)
+		isRefused, err := d.applyPendingRevision(content, startSequence, func(name string) bool {
+			return refusedItems[pinnedItem{item.namespace, StagedKey{Group: item.key.Group, Name: name}}]
+		})
+		refusedItems[item] = isRefused
 		if err == nil && !isRefused {
 			err = staging.DeleteItems(item.key)
 			d.blobIndex.releaseLeases(func(leases *leaseTable) []leaseKey {
@@ -176,15 +212,18 @@ func (d *Database) applyPendingItems(items []pinnedItem) error {
 }
 
 // applyPendingRevision reports whether the revision is still refused. That of a withdrawn credential is discarded.
-func (d *Database) applyPendingRevision(content []byte, startSequence uint64) (isRefused bool, err error) {
+func (d *Database) applyPendingRevision(content []byte, startSequence uint64, isItemRefused func(name string) bool) (isRefused bool, err error) {
 	var pending pendingRevision
 	logger := d.engine.store.options.Logger
 	if err := json.Unmarshal(content, &pending); err != nil {
 		logger.Warn("discarding a damaged pending revision", "database", d.name, "error", err.Error())
 		return false, nil
 	}
-	if isWithdrawn, err := (*d.engine.store.withdrawalCheck.Load())(pending.Access.Name, pending.ReceivedAt); err != nil || isWithdrawn {
+	if isWithdrawn, err := (*d.engine.store.withdrawalCheck.Load())(d.name, pending.Access, pending.ReceivedAt); err != nil || isWithdrawn {
 		return false, err
+	}
+	if slices.ContainsFunc(pending.AwaitedItems, isItemRefused) {
+		return true, nil
 	}
 	h := d.WithAccess(pending.Access).WithFormerAccess(func() ([]Access, error) { return pending.FormerAccess, nil })
 	results, err := h.applyEdits([]Edit{pending.Edit}, startSequence, new(durabilityPoint))

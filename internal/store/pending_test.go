@@ -11,7 +11,7 @@ import (
 )
 
 func (f *fixture) enablePendingRevisions(isWithdrawn bool) {
-	f.store.SetWithdrawalCheck(func(string, time.Time) (bool, error) { return isWithdrawn, nil })
+	f.store.SetWithdrawalCheck(func(string, Access, time.Time) (bool, error) { return isWithdrawn, nil })
 }
 
 // newStockEdit returns a replicated edit. Without channels it is a tombstone.
@@ -104,4 +104,29 @@ func TestFormerAccessAllowsAReplicatedEdit(t *testing.T) {
 	if err := device.View("a", func(*Document) error { return nil }); !errors.Is(err, ErrNotFound) {
 		t.Errorf("View() = %v, expected ErrNotFound", err)
 	}
+}
+
+func TestResolutionTombstoneWaitsForItsPendingWinner(t *testing.T) {
+	server := newFixture(t)
+	server.enablePendingRevisions(false)
+	server.addBranch("a", []string{"crew"}, "1-a")
+	winner := newStockEdit(t, []string{"crew", "office"}, "2-c", "1-a")
+	_, err := server.db.WithAccess(buildAccess("crew")).Write([]Edit{newStockEdit(t, nil, "3-t", "2-b", "1-a"), winner})
+	require.NoError(t, err)
+	requireEqual(t, "leaves before the winner", server.getLeaves("a"), parsePath(t, "1-a"))
+	server.apply(winner)
+	requireEqual(t, "leaves after the winner", server.getLeaves("a"), parsePath(t, "2-c", "3-t"))
+	require.NoError(t, server.View("a", func(d *Document) error {
+		requireEqual(t, "IsConflicted", d.State.IsConflicted(), false)
+		return nil
+	}))
+}
+
+func TestTombstoneDoesNotWaitForARefusedAncestor(t *testing.T) {
+	server := newFixture(t)
+	server.enablePendingRevisions(false)
+	server.addBranch("a", []string{"crew"}, "1-a")
+	_, err := server.db.WithAccess(buildAccess("crew")).Write([]Edit{newStockEdit(t, []string{"office"}, "2-b", "1-a"), newStockEdit(t, nil, "3-t", "2-b", "1-a")})
+	require.NoError(t, err)
+	requireEqual(t, "leaves", server.getLeaves("a"), parsePath(t, "3-t"))
 }

@@ -44,6 +44,7 @@ func (h *Handle) applyEdits(edits []Edit, startSequence uint64, point *durabilit
 }
 
 func (h *Handle) applyEditsInOrder(edits []Edit, order []int, results []WriteResult, startSequence uint64, point *durabilityPoint) error {
+	refusedWinners := refusedLeaves{}
 	return h.database.updateInBatches(len(order), point,
 		func(position int) (string, int) { return edits[order[position]].ID, len(edits[order[position]].Body) },
 		func(t *transaction, position int) (loadError error) {
@@ -65,10 +66,15 @@ func (h *Handle) applyEditsInOrder(edits []Edit, order []int, results []WriteRes
 				}
 				return err
 			}
-			if edit.Path == nil {
+			switch {
+			case edit.Path == nil:
 				result.Err = applyWith(h)
-			} else {
-				result.Err = h.tryFormerAccess(applyWith)
+			case len(refusedWinners.listAwaited(edit)) > 0:
+				result.Err = errWinnerRefused
+			default:
+				if result.Err = h.tryFormerAccess(applyWith); errors.Is(result.Err, ErrForbidden) && h.mayBecomeAllowed(edit) {
+					refusedWinners.addEdit(edit)
+				}
 			}
 			return loadError
 		})
