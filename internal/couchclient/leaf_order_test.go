@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/portmere/coppice/internal/couchclient"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/require"
@@ -89,4 +90,19 @@ func TestTombstoneThatFillsABatchWaitsForTheWinner(t *testing.T) {
 	f.replicate()
 	f.requireConverged()
 	requireLiveWithoutConflict(t, f.target)
+}
+
+func TestChannelPullCopiesADeletionButNoTombstoneWithoutItsWinner(t *testing.T) {
+	f := newFixture(t, false)
+	parent := writeEdits(t, f.source, store.Edit{ID: "deleted", Body: []byte(`{}`)})
+	resolveConflictOnSource(t, f, store.Edit{Body: []byte(`{"channels":["second"]}`), Channels: []string{"second"}}, "{}")
+	writeEdits(t, f.source, store.Edit{ID: "deleted", Parent: parent, Deleted: true})
+	for _, channel := range []string{"first", "second"} {
+		options := f.buildOptions()
+		options.Channels = []string{channel}
+		_, err := couchclient.Replicate(t.Context(), options)
+		require.NoError(t, err)
+		requireLiveWithoutConflict(t, f.target)
+	}
+	f.requireConverged()
 }

@@ -74,10 +74,10 @@ func newPuller(options *Options, remote *remoteDatabase, witness *feedWitness, w
 	return p, nil
 }
 
-// revisionReference is one entry of a _bulk_get request.
+// revisionReference is one entry of a _bulk_get request. Without Revision, the answer includes the winner.
 type revisionReference struct {
 	ID       string `json:"id"`
-	Revision string `json:"rev"`
+	Revision string `json:"rev,omitempty"`
 }
 
 func (p *puller) copyPage(ctx context.Context, source page, result *pageResult) error {
@@ -87,6 +87,13 @@ func (p *puller) copyPage(ctx context.Context, source page, result *pageResult) 
 	}
 	var batch []document.Parsed
 	batchBytes := 0
+	storeBatch := func() error {
+		revisions, err := p.omitResolutionTombstones(ctx, batch, result)
+		if err != nil {
+			return err
+		}
+		return p.storeRevisions(ctx, revisions, result)
+	}
 	err = p.fetchRevisions(ctx, missing, func(reference revisionReference, data jsontext.Value, cause remote.StatusError) error {
 		if data == nil {
 			// A revision that is still absent in a later session was purged, or superseded by a later change.
@@ -120,14 +127,14 @@ func (p *puller) copyPage(ctx context.Context, source page, result *pageResult) 
 			}
 			return isWithheld
 		})
-		err = p.storeRevisions(ctx, batch, result)
+		err = storeBatch()
 		batch, batchBytes = withheld, 0
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	return p.storeRevisions(ctx, batch, result)
+	return storeBatch()
 }
 
 func (p *puller) findMissingRevisions(changes []change, result *pageResult) ([]revisionReference, error) {

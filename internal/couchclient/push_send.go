@@ -92,16 +92,27 @@ func (p *pusher) sendBulk(ctx context.Context, revisions []*outgoingRevision, re
 		Kind   any `json:"error"`
 		Reason any `json:"reason"`
 	}
-	err := p.remote.exchangeJSON(ctx, request{method: http.MethodPost, path: "/_bulk_docs", needsQuorum: true}.withJSON(body), nil, &rows)
-	switch {
-	case isContentRefusal(err) && len(revisions) == 1:
+	specification := request{method: http.MethodPost, path: "/_bulk_docs", needsQuorum: true}
+	err := p.remote.exchangeJSON(ctx, specification.withJSON(body), nil, &rows)
+	if remote.GetStatusCode(err) == http.StatusInternalServerError {
+		// A validation function can cause that status. No revision is the cause if an empty request fails too.
+		if err := p.remote.exchangeJSON(ctx, specification.withJSON([]byte(`{"new_edits":false,"docs":[]}`)), nil, &rows); err != nil {
+			return err
+		}
+		if len(revisions) == 1 {
+			err = p.remote.exchangeJSON(ctx, specification.withJSON(body), nil, &rows)
+		}
+	}
+	switch isRefused := isContentRefusal(err) || remote.GetStatusCode(err) == http.StatusInternalServerError; {
+	case isRefused && len(revisions) == 1:
 		result.addFailure(revisions[0].id, revisions[0].leaf.ID.String(), err)
 		return nil
-	case isContentRefusal(err):
+	case isRefused:
 		if err := p.sendBulk(ctx, revisions[:len(revisions)/2], result); err != nil {
 			return err
 		}
-		return p.sendBulk(ctx, revisions[len(revisions)/2:], result)
+		// sendRevisions withholds a tombstone whose live leaf has failed in the first half.
+		return p.sendRevisions(ctx, revisions[len(revisions)/2:], result)
 	case err != nil:
 		return err
 	}

@@ -1,0 +1,70 @@
+package couchclient
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/remote"
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store"
+)
+
+// omitResolutionTombstones removes from batch the tombstones that would delete a document which is live at the source,
+// outside p.channels. A feed that passes the live leaf, or its deletion, lists them again.
+func (p *puller) omitResolutionTombstones(ctx context.Context, batch []document.Parsed, result *pageResult) ([]document.Parsed, error) {
+	if p.channels == nil {
+		return batch, nil
+	}
+	hasLiveLeaf, deletedRevisions := map[string]bool{}, map[string][]revtree.RevisionID{}
+	for _, revision := range batch {
+		hasLiveLeaf[revision.ID] = hasLiveLeaf[revision.ID] || !revision.Deleted
+	}
+	var references []revisionReference
+	for _, revision := range batch {
+		if hasLiveLeaf[revision.ID] {
+			continue
+		}
+		if deletedRevisions[revision.ID] == nil {
+			references = append(references, revisionReference{ID: revision.ID})
+		}
+		deletedRevisions[revision.ID] = append(deletedRevisions[revision.ID], revision.Path...)
+	}
+	if len(references) == 0 {
+		return batch, nil
+	}
+	isOmitted := map[string]bool{}
+	err := p.fetchRevisions(ctx, references, func(reference revisionReference, data jsontext.Value, cause remote.StatusError) error {
+		id := reference.ID
+		var leaf document.Parsed
+		var err error
+		if data != nil {
+			if leaf, err = document.Parse(data); err == nil && !leaf.Deleted {
+				isOmitted[id], err = p.includesAllLiveLeaves(id, deletedRevisions[id])
+			}
+		} else if cause.Kind != "not_found" {
+			err = errors.New("the source cannot supply the winner: " + cause.Kind + ": " + cause.Reason)
+		}
+		if err != nil {
+			isOmitted[id] = true
+			result.addFailure(id, deletedRevisions[id][0].String(), err)
+		}
+		return nil
+	})
+	return slices.DeleteFunc(batch, func(revision document.Parsed) bool { return isOmitted[revision.ID] }), err
+}
+
+// includesAllLiveLeaves reports whether the local document id has no live leaf outside revisions.
+func (p *puller) includesAllLiveLeaves(id string, revisions []revtree.RevisionID) (includesAll bool, err error) {
+	err = p.local.View(id, func(d *store.Document) error {
+		includesAll = !slices.ContainsFunc(d.State.Leaves(), func(leaf *revtree.Leaf) bool { return !leaf.Deleted && !slices.Contains(revisions, leaf.ID) })
+		return nil
+	})
+	if errors.Is(err, store.ErrNotFound) {
+		return true, nil
+	}
+	return includesAll, err
+}
