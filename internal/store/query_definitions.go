@@ -127,14 +127,15 @@ func ignoreIndexDefinitions(results []MergeResult) {
 	}
 }
 
-// HasOnlyLocalIndexes reports whether d belongs to a tablet with an upstream, which would not accept its index definitions.
+// HasOnlyLocalIndexes reports whether d belongs to a depot or tablet with an upstream, which may refuse a design document without channels.
 func (d *Database) HasOnlyLocalIndexes() bool {
-	return d.engine.store.options.Profile == ProfileTablet && d.firstUnacknowledged.Load() != 0
+	return d.isDownstream() && d.firstUnacknowledged.Load() != 0
 }
 
 // checkLocalIndexEdit refuses an edit of the loaded document c that could never be uploaded.
 func (t *transaction) checkLocalIndexEdit(c *change, edit *Edit) error {
-	if !isDesignID(c.id) || !t.database.HasOnlyLocalIndexes() || len(edit.Path) > 0 && c.state.Contains(edit.Path[0]) {
+	isTablet := t.database.engine.store.options.Profile == ProfileTablet
+	if !isDesignID(c.id) || !isTablet || !t.database.HasOnlyLocalIndexes() || len(edit.Path) > 0 && c.state.Contains(edit.Path[0]) {
 		return nil
 	}
 	if isAffected, err := t.affectsIndexes(c, &revtree.Leaf{Deleted: edit.Deleted, Body: edit.Body}); !isAffected {
