@@ -77,3 +77,16 @@ func (s *State) MergeRouting(routing *Routing) {
 		s.RecordRank(exported.Assignment(), *routing.Rank)
 	}
 }
+
+// IncludesRouting reports whether routing adds nothing to the state s of documentID and a leaf with the sorted leafChannels.
+func (s *State) IncludesRouting(documentID string, routing *Routing, leafChannels []string) bool {
+	var exported State
+	exported.MergeRouting(routing)
+	if ancestry := routing.Ancestry; ancestry != nil && ancestry.DocumentID == documentID {
+		if entries, err := ancestry.DecodeWriterEntries(); err != nil || !s.versionVector.Dominates(entries) {
+			return false
+		}
+	}
+	addedChannels := SubtractChannels(exported.channelHistory, UnionChannels(s.channelHistory, leafChannels))
+	return len(addedChannels) == 0 && s.versionVector.Dominates(exported.versionVector)
+}

@@ -37,3 +37,18 @@ func (h *Handle) applyImportedEdit(t *transaction, c *change, edit *Edit) (revtr
 	}
 	return revision, nil
 }
+
+// errRoutingRefused is the ErrForbidden of checkImportedRouting.
+var errRoutingRefused = fmt.Errorf("%w: only an administrator or a hub can apply its _revisions.routing; import the document as an administrator", ErrForbidden)
+
+// checkImportedRouting refuses a replicated edit whose Routing h cannot apply, unless the loaded document c does not need it.
+func (h *Handle) checkImportedRouting(c *change, edit *Edit) error {
+	if edit.Routing == nil || edit.Path == nil || h.trustsLeaves() {
+		return nil
+	}
+	// The count bounds the work of IncludesRouting.
+	if len(edit.Routing.ChannelNumbers) > len(c.state.ChannelHistory())+len(edit.Channels) || !c.state.IncludesRouting(c.id, edit.Routing, edit.Channels) {
+		return errRoutingRefused
+	}
+	return nil
+}

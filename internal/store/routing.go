@@ -40,6 +40,9 @@ func (h *Handle) beginWrite(c *change, edit *Edit) residency.Write {
 // applyRoutedEdit is applyEdit with its effect on the current channel set. A write to a hidden document has
 // none, because its author has not seen the state. startSequence precedes the caller's whole batch.
 func (h *Handle) applyRoutedEdit(t *transaction, c *change, edit *Edit, startSequence uint64) (revtree.RevisionID, error) {
+	if err := h.checkImportedRouting(c, edit); err != nil {
+		return revtree.RevisionID{}, err
+	}
 	if err := t.checkForwardedEdit(c, edit); err != nil {
 		return revtree.RevisionID{}, err
 	}

@@ -55,3 +55,32 @@ func TestImportOfAHistoryKeepsTheRouting(t *testing.T) {
 		}
 	}
 }
+
+func TestImportByAUserRefusesRoutingThatItWouldDrop(t *testing.T) {
+	t.Parallel()
+	hub := startHub(t)
+	const first, second = `"channels":["crew-1"]`, `"channels":["crew-2"]`
+	for _, revision := range [][3]string{
+		{"plain", "a", first}, {"plain", "ba", first},
+		{"moved", "a", first}, {"moved", "ba", second}, {"moved", "dca", first},
+		{"deleted", "a", first}, {"deleted", "ba", `"_deleted":true`},
+	} {
+		line := formatRevisionLine(revision[0], revision[1], revision[2])
+		require.NoError(t, hub.Client().DoJSON(t.Context(), http.MethodPut, "/orders/"+revision[0]+"?new_edits=false", []byte(line), nil))
+	}
+	runOnNode(t, hub, 0, "create", "copy")
+	const grant = `{"read":["*"],"write":["*"]}`
+	user := []byte(`{"password":"password1","grants":{"orders":` + grant + `,"copy":` + grant + `}}`)
+	require.NoError(t, hub.Client().DoJSON(t.Context(), http.MethodPut, "/_users/dispatcher", user, nil))
+	exported := runOnNode(t, hub, 0, "export", database, "--history")
+	importAsUser := func(name string, expectedExitCode int) string {
+		return runOnNode(t, hub, expectedExitCode, "import", name, writeTemporaryFile(t, exported),
+			"--admin-user", "dispatcher", "--admin-password-file", writeTemporaryFile(t, "password1"))
+	}
+	output := importAsUser("copy", 5)
+	expectText(t, output, `"moved": forbidden`, `"deleted": forbidden`, "administrator", "3 documents were refused")
+	if stored := runOnNode(t, hub, 0, "export", "copy", "--history"); strings.Count(stored, `"_id"`) != 1 || !strings.Contains(stored, `"plain"`) {
+		t.Errorf("the import has stored %s, expected only the document plain", stored)
+	}
+	importAsUser(database, 0) // The source already has the routing.
+}
