@@ -57,6 +57,8 @@ type Engine struct {
 	db       *pebble.DB
 	fs       *failStopFS
 	recorder *integrity.Recorder
+	// isOpen is set once db is, which a flush during pebble.Open precedes.
+	isOpen atomic.Bool
 	// abandoned is set if Pebble can never be closed; see parkIfPebbleWouldPanic.
 	abandoned *notify.Latch
 	// drained is set when the last reference is released.
@@ -76,7 +78,7 @@ func Open(settings Options) (*Engine, error) {
 	e.referenceCount.Store(1)
 	options := settings.Tuning.BuildPebbleOptions(settings.Logger)
 	e.recorder = integrity.NewRecorder(settings.FS, settings.Directory)
-	e.fs = newFailStopFS(e.recorder, e.Failure, e.parkIfPebbleWouldPanic)
+	e.fs = newFailStopFS(e.recorder, e.Failure, e.parkIfPebbleWouldPanic, e.waitForDeletions)
 	e.blocks = pebble.NewCache(options.CacheSize)
 	defer e.blocks.Unref() // an open Pebble instance holds its own reference
 	options.FS, options.Cache = e.fs, e.blocks
@@ -111,6 +113,7 @@ func Open(settings Options) (*Engine, error) {
 		_ = e.closePebble() // err is the cause of any error here
 		return nil, fmt.Errorf("open %s: %w", settings.Directory, ClassifyError(err))
 	}
+	e.isOpen.Store(true)
 	e.scheduler.isPostponed.Store(e.isLevelZeroNegligible())
 	e.startSyncLoop(e)
 	return e, nil

@@ -7,6 +7,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -71,10 +72,13 @@ type failStopFS struct {
 	directoryLock io.Closer
 	// openTables has each *failStopFile with isOpenTable until it is closed.
 	openTables sync.Map
+	// beforeFlush runs before a flush creates a table, and may block.
+	beforeFlush        func()
+	runningRemoveCount atomic.Int32
 }
 
-func newFailStopFS(fs vfs.FS, failure *notify.Latch, onReadError func(error)) *failStopFS {
-	return &failStopFS{FS: fs, failure: failure, overlay: vfs.NewMem(), onReadError: onReadError}
+func newFailStopFS(fs vfs.FS, failure *notify.Latch, onReadError func(error), beforeFlush func()) *failStopFS {
+	return &failStopFS{FS: fs, failure: failure, overlay: vfs.NewMem(), onReadError: onReadError, beforeFlush: beforeFlush}
 }
 
 // mutate runs operation unless the directory is frozen, and reports whether it ran and succeeded.
@@ -95,6 +99,9 @@ func (fs *failStopFS) mutateWithoutTimeout(operation func() error) bool {
 }
 
 func (fs *failStopFS) createFile(name string, category vfs.DiskWriteCategory, create func() (vfs.File, error)) (vfs.File, error) {
+	if category == "pebble-memtable-flush" {
+		fs.beforeFlush()
+	}
 	var file vfs.File
 	if !fs.mutate(func() (err error) { file, err = create(); return err }) {
 		return fs.overlay.Create(fs.PathBase(name), category)
@@ -167,6 +174,8 @@ func (fs *failStopFS) Remove(name string) error {
 	if fs.failure.Err() != nil {
 		return nil
 	}
+	fs.runningRemoveCount.Add(1)
+	defer fs.runningRemoveCount.Add(-1)
 	return fs.FS.Remove(name)
 }
 
