@@ -9,3 +9,7 @@
 **Test.** `TestReadThatFindsDamageReportsEveryDocumentWithTheAttachment`, `TestLastHolderSuppliesALostAttachmentBeforeItDrops`.
 
 **Cost.** Each session of a client that may have a lost attachment gets one fetch for it.
+
+**An unreadable object.** A bucket that verifies its own checksums answers 200 and sends no byte, which counted as an outage for good. A read now resumes a broken response.
+After four in a row without a byte, between which the server has answered the probe, the object is damaged, and is fetched from a peer. A later read undoes a wrong guess.
+`TestObjectThatTheServerCannotReadIsDamaged` shows it. An error status for one object is still an outage, because throttling and permissions give those too.

@@ -29,7 +29,10 @@ func (f *objectFile) seekTo(offset int64) error {
 	return err
 }
 
-// ReadAt fills buffer or fails. It repeats a read once, because a server may end a response that a slow reader left idle.
+// maxEmptyResponseCount is the number of consecutive responses without a byte after which an object counts as damaged.
+const maxEmptyResponseCount = 4
+
+// ReadAt fills buffer or fails. It repeats a failed request once.
 func (f *objectFile) ReadAt(buffer []byte, offset int64) (count int, err error) {
 	for range 2 {
 		if err = f.bucket.runRequest(func() error { return f.readOnce(buffer, offset) }); err == nil {
@@ -40,18 +43,29 @@ func (f *objectFile) ReadAt(buffer []byte, offset int64) (count int, err error) 
 	return 0, err
 }
 
+// readOnce resumes a response that breaks. A server ends one that a slow reader left idle, and every
+// one at the offset at which its own checksum fails.
 func (f *objectFile) readOnce(buffer []byte, offset int64) error {
-	if err := f.seekTo(offset); err != nil {
-		return err
-	}
-	for rest := buffer; len(rest) > 0; {
-		count, err := f.body.Read(rest)
-		rest, f.offset = rest[count:], f.offset+int64(count)
+	for emptyResponseCount := 0; len(buffer) > 0; {
+		if err := f.seekTo(offset); err != nil {
+			return err
+		}
+		count, err := f.body.Read(buffer)
+		if count > 0 {
+			buffer, offset, f.offset, emptyResponseCount = buffer[count:], offset+int64(count), offset+int64(count), 0
+		}
 		switch {
-		case len(rest) == 0:
-		case err == io.EOF: // A response that breaks gives io.ErrUnexpectedEOF.
-			return fmt.Errorf("%w: object %s ends at offset %d", ErrCorruption, f.name, f.offset)
-		case err != nil:
+		case len(buffer) == 0 || err == nil:
+		case err == io.EOF:
+			return fmt.Errorf("%w: object %s ends at offset %d", ErrCorruption, f.name, offset)
+		case errors.Is(err, io.ErrUnexpectedEOF):
+			_ = f.Close()
+			if err := f.bucket.checkProbeAbsent(); err != nil {
+				return err
+			} else if emptyResponseCount++; emptyResponseCount == maxEmptyResponseCount {
+				return fmt.Errorf("%w: the server ends every response for object %s at offset %d", ErrCorruption, f.name, offset)
+			}
+		default:
 			return err
 		}
 	}

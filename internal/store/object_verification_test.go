@@ -135,3 +135,19 @@ func TestCleanRestartDoesNotDelayCollection(t *testing.T) {
 	f.putAttachments("a", "a")
 	requireEqual(t, "objects", f.compactAndCountObjects(), 0)
 }
+
+func TestObjectThatTheServerCannotReadIsDamaged(t *testing.T) {
+	server := new(objecttest.Server)
+	f := openObjectFixture(t, vfs.NewCrashableMem(), server, 1)
+	attachment := f.putAttachments("a", "a", "content")[0]
+	server.SetFault(objecttest.FaultShortReads)
+	f.requireContent("a", attachment, "content")
+	requireEqual(t, "damage", f.store.Damage(), nil)
+
+	server.SetFault(objecttest.FaultAbortedReads)
+	_, err := f.readContent("a", attachment)
+	require.ErrorIs(t, err, blob.ErrCorruption)
+	requireEqual(t, "alarm is raised", f.store.Damage() != nil, true)
+	server.SetFault(objecttest.FaultNone)
+	f.requireContent("a", attachment, "content")
+}

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"testing/iotest"
 	"time"
 
 	"github.com/portmere/coppice/internal/blob"
@@ -40,6 +41,10 @@ const (
 	FaultFixedResponse
 	// FaultEmptyListings lists no object, like a server that normalizes names but not the prefix of a listing.
 	FaultEmptyListings
+	// FaultAbortedReads ends each response for an existing object before its first byte, like a server whose own checksum fails.
+	FaultAbortedReads
+	// FaultShortReads ends each such response after one byte.
+	FaultShortReads
 )
 
 // Server implements blob.ObjectClient. The zero value is empty and has no fault.
@@ -122,7 +127,11 @@ func (s *Server) GetObject(ctx context.Context, name string, offset int64) (io.R
 	if data == nil || fault == FaultEmpty {
 		return nil, blob.ErrNotFound
 	}
-	return io.NopCloser(bytes.NewReader(data[min(offset, int64(len(data))):])), nil
+	var body io.Reader = bytes.NewReader(data[min(offset, int64(len(data))):])
+	if limit, isLimited := map[Fault]int64{FaultAbortedReads: 0, FaultShortReads: 1}[fault]; isLimited {
+		body = io.MultiReader(io.LimitReader(body, limit), iotest.ErrReader(io.ErrUnexpectedEOF))
+	}
+	return io.NopCloser(body), nil
 }
 
 // DeleteObject implements blob.ObjectClient.
