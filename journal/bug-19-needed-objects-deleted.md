@@ -12,4 +12,4 @@ Refusing such prefixes was rejected, since they work on other servers. Making ea
 
 **Cost.** A backup with references cannot be restored while the bucket is down.
 
-**Left.** A clone may keep the uploader id, and the original become the new one. An original that cannot reach the bucket for longer than both 12 hours and `retention_days` writes its hold too late.
+**Left.** A clone may keep the uploader id, and the original become the new one. An original that cannot reach the bucket for longer than both 12 hours and `retention_days` writes its hold too late: `TestCloneSparesTheObjectsOfAStoppedOriginal` is expected to fail.

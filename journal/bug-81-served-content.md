@@ -10,4 +10,4 @@
 
 **Cost.** Staged copies may take 512 MiB of disk for each credential that is downloading, down to the reserve.
 
-**Left.** A server still keeps one lease in memory for each peer and attachment, for up to 10 minutes.
+**Left.** A server still keeps one lease in memory for each peer and attachment, for up to 10 minutes. `TestPeersShareTheLeasesOfOneState` is expected to fail.

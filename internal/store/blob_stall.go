@@ -1,7 +1,9 @@
 package store
 
 import (
+	"context"
 	"errors"
+	"math"
 	"sync"
 	"time"
 
@@ -70,11 +72,19 @@ func (f *stallAwareFile) Close() error {
 	if !f.isAbandoned {
 		return f.File.Close()
 	}
+	_ = f.store.abandonedFiles.Acquire(context.Background(), 1) // The context never ends.
 	go func() {
+		defer f.store.abandonedFiles.Release(1)
 		f.syncs.Wait()
 		_ = f.File.Close() // Sync has reported the failure.
 	}()
 	return nil
+}
+
+// waitForAbandonedFiles keeps a descriptor from outliving the Store.
+func (s *Store) waitForAbandonedFiles() {
+	_ = s.abandonedFiles.Acquire(context.Background(), math.MaxInt32) // The context never ends.
+	s.abandonedFiles.Release(math.MaxInt32)
 }
 
 // probeDisk returns once the log has been synced, or the engine has failed.

@@ -45,6 +45,7 @@ func (s *Store) closeBlobs() {
 	for _, blobs := range s.blobStores {
 		blobs.Close(ErrClosed)
 	}
+	s.waitForAbandonedFiles()
 	if s.bucket != nil {
 		_ = s.bucket.UnbindDirectory() // A failure only delays the deletion of objects.
 	}

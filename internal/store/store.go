@@ -60,6 +60,8 @@ type Store struct {
 	objectCollectionSemaphore chan struct{}
 	// blobCollection is a read-write lock: backups take one unit each, and blob collection takes all.
 	blobCollection *semaphore.Weighted
+	// abandonedFiles is held shared for each file whose stalled fsync has not returned.
+	abandonedFiles *semaphore.Weighted
 	// snapshotCount counts the calls of readSnapshot, during which hasOrphanedBlobs defers removeOrphanedBlobs.
 	snapshotCount    atomic.Int32
 	hasOrphanedBlobs atomic.Bool
@@ -122,7 +124,7 @@ func newStore(options Options) (*Store, error) {
 	s := &Store{
 		options: options, tuning: options.getTuning(), random: rand.NewChaCha8(seed), ballast: newBallast(options.FS, options.Directory),
 		catalogSemaphore: make(chan struct{}, 1), collectionSemaphore: make(chan struct{}, 1), blobStores: make(map[layout.Keyspace]*blobStore),
-		blobCollection: semaphore.NewWeighted(math.MaxInt32), closing: notify.NewLatch(), closed: make(chan struct{}),
+		blobCollection: semaphore.NewWeighted(math.MaxInt32), abandonedFiles: semaphore.NewWeighted(math.MaxInt32), closing: notify.NewLatch(), closed: make(chan struct{}),
 		alarm: damageAlarm{semaphore: make(chan struct{}, 1)},
 	}
 	s.throttle.metrics = &s.metrics

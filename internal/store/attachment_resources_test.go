@@ -1,0 +1,85 @@
+package store
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/test/bubbletest"
+	"github.com/portmere/coppice/test/disktest"
+	"github.com/portmere/coppice/test/knownbug"
+	"github.com/portmere/coppice/test/objecttest"
+	"github.com/portmere/coppice/test/require"
+)
+
+func TestCloseWaitsForAnAbandonedFsync(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := vfs.NewMem()
+		f := openFixture(t, Options{FS: fs})
+		created, err := fs.Create("photo", vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		file, startTime := &stallAwareFile{File: created, store: f.store, isAbandoned: true}, time.Now()
+		file.syncs.Go(func() { time.Sleep(time.Minute) })
+		defer file.syncs.Wait()
+		require.NoError(t, file.Close())
+		require.NoError(t, f.store.Close())
+		requireEqual(t, "duration of Close", time.Since(startTime), time.Minute)
+		f.open()
+	})
+}
+
+func TestCloneSparesTheObjectsOfAStoppedOriginal(t *testing.T) {
+	knownbug.ExpectFailure(t, 19, "objects = 0, expected 1")
+	synctest.Test(t, func(t *testing.T) {
+		server, fs := new(objecttest.Server), vfs.NewCrashableMem()
+		original := openObjectFixture(t, fs, server, 1)
+		original.putAttachments("a", "a", "content")
+		clone := openObjectFixture(t, fs.CrashClone(vfs.CrashCloneCfg{}), server, 1)
+		require.NoError(t, original.store.Close())
+		clone.putAttachments("a", "a")
+		clone.compactAndCountObjects()
+		time.Sleep(3 * objectCollectionInterval)
+		requireEqual(t, "objects", clone.compactAndCountObjects(), 1)
+		original.open()
+	})
+}
+
+func TestTabletWithAlmostNoFreeSpaceRegainsSpace(t *testing.T) {
+	knownbug.ExpectFailure(t, 79, "the tablet refuses a write")
+	bubbletest.Run(t, func(t *testing.T) {
+		disk := disktest.NewFS(vfs.NewMem(), 64<<20)
+		tablet := openFixture(t, Options{FS: disk})
+		var revisions []revtree.RevisionID
+		for index := range 30 {
+			revisions = append(revisions, tablet.put(fmt.Sprint(index), buildIncompressibleText(index, 1_300_000), "crew"))
+		}
+		tablet.waitForReclamation()
+		disk.Fill(2 << 20)
+		tablet.db.engine.freeSpaceExpiry.Store(0)
+		for index, revision := range revisions[:15] {
+			tablet.apply(Edit{ID: fmt.Sprint(index), Parent: revision, Deleted: true})
+		}
+		tablet.waitForReclamation()
+		if results, err := tablet.Write([]Edit{newEdit("new", revtree.RevisionID{}, "text", "crew")}); err != nil || results[0].Err != nil {
+			t.Errorf("the tablet refuses a write: %v, %v", results, err)
+		}
+	})
+}
+
+func TestPeersShareTheLeasesOfOneState(t *testing.T) {
+	knownbug.ExpectFailure(t, 81, "leases = 300, expected at most 103")
+	f := newFixture(t)
+	photos := f.putAttachments("a", "crew", "1", "2", "3")
+	for peer := range 100 {
+		content, err := f.ServeAttachment(fmt.Sprint(peer), "a", photos[0].SHA256)
+		require.NoError(t, err)
+		require.NoError(t, content.Close())
+	}
+	if actual := f.db.blobIndex.leases.count.Load(); actual > 103 {
+		t.Errorf("leases = %d, expected at most 103", actual)
+	}
+}

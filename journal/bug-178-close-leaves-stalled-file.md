@@ -1,0 +1,11 @@
+# Bug 178: a closed store left a file open
+
+**Found by** the simulation: seed 28000077 with `-small-disks` ended with two goroutines still running.
+
+**Cause.** Since the fix of bug 124, a write stops waiting for a stalled fsync, and its file is closed in the background. `Close` did not wait for that.
+
+**Fix.** It does, before it releases the directory's lock.
+
+**Test.** `TestCloseWaitsForAnAbandonedFsync`.
+
+**Cost.** On a stalled disk, `Close` waits for an attachment's fsync.
