@@ -14,5 +14,8 @@ once after it has answered a manual link. The old, growing value remains only to
 
 **Options that lost.** Lowering the stored value when a checkpoint shows a loss does not reach a tablet behind a depot. An expiry time would still allow evictions within it.
 
-**Left.** An offline node whose disk refuses a new attachment evicts on its last report, since the new one has no copy at all. A manual depot repeats the report of its last sync.
+**Second fix.** The tester of the photo fixes pointed out that an offline node with a full disk still evicted on its last report, and a manual depot repeated its report for good.
+Such a node now refuses the new attachment, and a manual link's report ends after 5 minutes: `TestTabletEvictsForANewAttachmentOnlyWhileConnected`, `TestReportOfAManualDepotExpires`.
+
+**Left.** A restore of both hubs within those 5 minutes goes unnoticed (`TestReportOfAManualDepotEndsAtARestore`, expected to fail). Without that time, no client of a manual depot could ever free space.
 Nodes of 0.3.0 ignore a lower report.

@@ -14,4 +14,4 @@ and raises the damage alarm. The first fix wrote placeholder revisions; [bug 146
 
 **Options that lost,** by reasoning. Removing the attachment would make an offline holder delete the last copy. Waiting for every tablet would never end.
 
-**Left.** Readiness does not wait for the copy of the retentions.
+**Left.** Readiness does not wait for the copy of the retentions: `TestReadyHubHasCopiedTheRetainedAttachments` is expected to fail.

@@ -4,7 +4,7 @@
 
 **Cause.** Release 0.2.0 neither retains nor copies removed attachments, and accepts no leaf without them.
 
-**Why it is open.** No change to this version alters what those hubs store. The tablet could write a placeholder itself, but a 0.2.0 hub cannot tell that the content is gone,
+**Why it is open.** No change to this version alters what those hubs store. The tablet could remove the attachment itself, but a 0.2.0 hub cannot tell that the content is gone,
 and an older node that has it would delete it on seeing the child. That was not built. The edit stays on the tablet. The rollback steps now begin by turning the mode off.
 
 **Test.** `TestOfflineEditReachesAHubThatRetainsNothing`, expected to fail.

@@ -11,3 +11,4 @@
 **Cost.** A former reader learns the SHA-256 of a lost attachment. A document whose attachment nobody has stays hidden on its former holders until it is rewritten.
 
 **Left.** A depot that has already dropped the document does not pass the request on. Its tablet keeps the file, and supplies it only to a hub directly.
+A fetch names no length, which the depot would need for its own search. `TestHubGetsLostContentThroughADepotThatHasDropped` is expected to fail.

@@ -8,11 +8,11 @@ attachments pinned until its buffer was flushed. A tablet's compaction rewrote a
 **Fix.** The check for space frees garbage, then evictable files, then the oldest retained ones. Abandoned partial downloads count toward the budget. A response unpins each attachment once it is written.
 A tablet's tables have 1 MiB instead of 16, and it compacts if 8 MiB are free.
 
-**Test.** `TestFullHubFreesOnlyTheOldestRetainedFiles`, `TestOfflineTabletEvictsForANewAttachmentThatWouldNotFit`, `TestAbandonedDownloadsCountTowardTheBudget`,
+**Test.** `TestFullHubFreesOnlyTheOldestRetainedFiles`, `TestTabletEvictsForANewAttachmentOnlyWhileConnected`, `TestAbandonedDownloadsCountTowardTheBudget`,
 `TestFullTabletRegainsSpaceWithoutRoomForACopyOfItsDocuments`, `TestResponseUnpinsEachAttachmentOnceItIsWritten`.
 
 **Cost.** A tablet's flush writes about four files instead of one.
 
 **What failed.** Small tables alone freed nothing, because the test for room still required three quarters of the reserve.
 
-**Left.** With less than 8 MiB free, or after a compaction that did not fit, a tablet still needs room for all its live keys.
+**Left.** With less than 8 MiB free, or after a compaction that did not fit, a tablet still needs room for all its live keys. `TestTabletWithAlmostNoFreeSpaceRegainsSpace` is expected to fail.

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/protocol"
@@ -21,6 +22,8 @@ type evictionState struct {
 	replicatedSequences map[string]uint64
 	// A manual link evicts once after each answer of an upstream: while answerCount exceeds handledAnswerCount.
 	answerCount, handledAnswerCount int
+	// answerTime has no monotonic reading, which would stop while the device is suspended.
+	answerTime time.Time
 }
 
 // followReplicasLocked derives storedStatus.Evictable from the session with the upstream.
@@ -39,6 +42,7 @@ func (m *attachmentManager) followReplicasLocked() {
 		}
 		evictable = r.replicas.Exclude(deferredIDs)
 	}
+	m.eviction.answerTime = time.Now().Round(0)
 	if m.eviction.epoch == r.epoch && reflect.DeepEqual(evictable, l.stored.Evictable) {
 		return
 	}
@@ -53,7 +57,7 @@ func (m *attachmentManager) followReplicasLocked() {
 }
 
 func (m *attachmentManager) recordAnswerLocked(epoch uint64) {
-	m.eviction.epoch = epoch
+	m.eviction.epoch, m.eviction.answerTime = epoch, time.Now().Round(0)
 	m.eviction.answerCount++
 	m.link.markDirtyLocked()
 	notify.Send(m.wake)
@@ -101,13 +105,19 @@ func (m *attachmentManager) enforceBudget(ctx context.Context) error {
 	return nil
 }
 
-// evictForSpace implements store.Evictor. Offline, it relies on the last report: the alternative is to refuse a new attachment, which has no copy at all.
+// evictForSpace implements store.Evictor. Without a current report it evicts nothing: a refused write is reported, and a lost attachment is not.
 func (m *attachmentManager) evictForSpace(missingBytes int64) error {
 	l := m.link
 	if l.lifetime.Err() != nil {
 		return context.Cause(l.lifetime)
 	}
 	l.database.TrimPartialDownloads(int64(l.database.AttachmentBytes())-missingBytes, m.isDownloading)
+	l.mutex.Lock()
+	isCurrent := l.groups[0].connected || l.isManual() && time.Since(m.eviction.answerTime).Abs() < manualReportLifetime
+	l.mutex.Unlock()
+	if !isCurrent {
+		return nil
+	}
 	return m.evictAttachments(l.lifetime, missingBytes)
 }
 

@@ -142,7 +142,7 @@ func TestAbandonedDownloadsCountTowardTheBudget(t *testing.T) {
 	})
 }
 
-func TestOfflineTabletEvictsForANewAttachmentThatWouldNotFit(t *testing.T) {
+func TestTabletEvictsForANewAttachmentOnlyWhileConnected(t *testing.T) {
 	runWithTwoHubs(t, func(t *testing.T, f *fleet, _, _ *member) {
 		link := buildOnDemandLink(0, "hub-1")
 		link.Manual = false
@@ -157,9 +157,14 @@ func TestOfflineTabletEvictsForANewAttachmentThatWouldNotFit(t *testing.T) {
 		}
 		waitUntilQuiescent()
 		tablet.SetOnline(false)
-		pending := tablet.attachPhoto("pending")
+		tablet.SetAttachmentsPaused(true)
+		pending, video := tablet.attachPhoto("pending"), bytes.Repeat([]byte("v"), 14<<20)
 		disk.Fill(25 << 20)
-		_, release, err := tablet.getDatabase().PutBlob(bytes.NewReader(bytes.Repeat([]byte("v"), 14<<20)))
+		_, _, err := tablet.getDatabase().PutBlob(bytes.NewReader(video))
+		require.ErrorIs(t, err, store.ErrDiskFull) // The hubs may have been restored.
+		tablet.SetOnline(true)
+		waitUntilQuiescent()
+		_, release, err := tablet.getDatabase().PutBlob(bytes.NewReader(video))
 		require.NoError(t, err)
 		release()
 		tablet.requireDownloaded(true, pending)

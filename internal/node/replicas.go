@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/replicate"
@@ -14,7 +15,10 @@ import (
 // other node may drop the document itself, on the strength of a confirmation that counted it.
 //
 // Replicas belong to the session whose acknowledgement proved them, and end with it: a server that is
-// not connected may have been restored or replaced. A manual link keeps those of its latest session.
+// not connected may have been restored or replaced. A manual link keeps those of its latest session for manualReportLifetime.
+
+// manualReportLifetime leaves a connected client several rounds of retries.
+const manualReportLifetime = 5 * time.Minute
 
 func isFullReplica(role Role, channels []string) bool { return role == RoleHub && channels == nil }
 
@@ -29,6 +33,8 @@ type replicaTracker struct {
 	epoch uint64
 	// pending is the oldest candidate that is newer than proven. A busy hub never confirms the newest one.
 	proven, pending replicaCandidate
+	// expiry is the timer of scheduleReplicaExpiryLocked.
+	expiry *time.Timer
 }
 
 // advance returns the Replicas that hold as of m, an acknowledgement from peer. They may be lower than
@@ -84,6 +90,7 @@ func (r *uploadRecorder) recordReplicas(m *protocol.Acknowledgement) {
 	previous := r.replicas
 	r.replicas = r.tracker.advance(isFullReplica(l.node.options.Role, l.settings.Channels), r.peer, m)
 	current := r.replicas
+	r.scheduleReplicaExpiryLocked()
 	if current.Sequence >= l.stored.Replicas.Sequence {
 		l.stored.Replicas = current
 	}
@@ -99,6 +106,25 @@ func (r *uploadRecorder) recordReplicas(m *protocol.Acknowledgement) {
 	}) {
 		l.database.AnnounceReplicaLoss()
 	}
+}
+
+// scheduleReplicaExpiryLocked withdraws the Replicas of a manual link's session, manualReportLifetime after its last acknowledgement.
+func (r *uploadRecorder) scheduleReplicaExpiryLocked() {
+	l := r.link
+	if !l.isManual() || !slices.ContainsFunc(l.groups, func(group *serverGroup) bool { return group.recorder == r }) {
+		return
+	}
+	if r.tracker.expiry != nil {
+		r.tracker.expiry.Stop()
+	}
+	r.tracker.expiry = time.AfterFunc(manualReportLifetime, func() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		if l.lifetime.Err() == nil {
+			r.replicas = protocol.Replicas{}
+			l.followReplicasLocked()
+		}
+	})
 }
 
 // completeDeferredLocked returns m with the whole list of deferred documents, if that is known. A server sends a

@@ -38,7 +38,7 @@ func (s *session) areAttachmentsPaused() bool {
 
 // convertChunkFailure returns a senderError, unless an immediate retry would fail in the same way.
 func convertChunkFailure(reason string) error {
-	for _, err := range []error{ErrAttachmentsPaused, errUpstreamUnreachable, store.ErrNotDownloaded} {
+	for _, err := range []error{ErrAttachmentsPaused, errUpstreamUnreachable, store.ErrNotDownloaded, store.ErrContentMissing} {
 		if reason == err.Error() {
 			return err
 		}

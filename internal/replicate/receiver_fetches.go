@@ -238,8 +238,6 @@ func (q *fetchQueue) finishBackgroundFetch(f *fetch) {
 
 func (q *fetchQueue) storeChunk(ctx context.Context, f *fetch, chunk *protocol.Chunk) error {
 	switch {
-	case chunk.Failure == store.ErrContentMissing.Error():
-		return store.ErrContentMissing
 	case chunk.Failure != "":
 		return convertChunkFailure(chunk.Failure)
 	case f.stagedTransfer != nil:

@@ -1,0 +1,48 @@
+package node_test
+
+import (
+	"testing"
+
+	"github.com/portmere/coppice/test/knownbug"
+	"github.com/portmere/coppice/test/require"
+)
+
+func TestHubGetsLostContentThroughADepotThatHasDropped(t *testing.T) {
+	knownbug.ExpectFailure(t, 7, "hub-1 has the content of photo 0: false, expected true")
+	runWithTwoHubs(t, func(t *testing.T, f *fleet, hub1, hub2 *member) {
+		photo := hub1.attachPhoto("a")
+		f.addOnDemandDepot(false, "")
+		holder := f.addContinuousTablet("holder", false, "depot")
+		holder.SetOnline(false)
+		hub1.edit("a", "other", photo)
+		waitUntilQuiescent()
+		hub2.removeBlobFiles(photo.SHA256)
+		hub1.losePhoto("a", photo)
+		waitUntilQuiescent()
+		holder.SetOnline(true)
+		waitUntilQuiescent()
+		if hub1.getDatabase().Blobs().IsAbsent(photo.SHA256) {
+			holder.requireDownloaded(true, photo)
+		}
+		hub1.requireDownloaded(true, photo)
+	})
+}
+
+func TestReadyHubHasCopiedTheRetainedAttachments(t *testing.T) {
+	knownbug.ExpectFailure(t, 10, "hub-1 has the content of photo 0: false, expected true")
+	runWithTwoHubs(t, func(t *testing.T, f *fleet, hub1, hub2 *member) {
+		photo := hub1.attachPhoto("a")
+		f.addContinuousTablet("tablet", true, "hub-2")
+		hub1.edit("a", "crew")
+		waitUntilQuiescent()
+		hub2.requireDownloaded(true, photo)
+		hub2.SetAttachmentsPaused(true) // It stands for a slow copy.
+		hub1.replaceDisk()
+		if hub1.CheckReady("") != nil {
+			hub2.SetAttachmentsPaused(false)
+			waitUntilQuiescent()
+			require.NoError(t, hub1.CheckReady(""))
+		}
+		hub1.requireDownloaded(true, photo)
+	})
+}
