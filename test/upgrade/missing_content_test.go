@@ -3,19 +3,24 @@
 package upgrade
 
 import (
+	"context"
 	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/portmere/coppice/internal/cluster"
+	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
 // The hubs forget a photo that only nodes of the release have, and then store an on-demand tablet's edit that keeps it.
 func TestReleaseSuppliesMissingContent(t *testing.T) {
+	skipUnlessLatestRelease(t)
 	t.Parallel()
 	f := startFleet(t)
 	hubs, depot, tablet := f.nodes[:2], f.getNode("depot-1"), f.getNode("tablet-2")
@@ -64,5 +69,51 @@ func TestReleaseSuppliesMissingContent(t *testing.T) {
 	for _, n := range f.nodes {
 		waitForOrder(n, "done")
 		require.WaitUntil(t, n.Name+" has the photo", func() bool { return f.checkPhoto(n, "order", content) == nil })
+	}
+}
+
+func skipUnlessLatestRelease(t *testing.T) {
+	if *releaseVersion != "0.3.0" {
+		t.Skip("the release under test is 0.3.0")
+	}
+}
+
+// Only tablet-2 runs the release. It reads both channels, and tablet-1 uploads a digest without its content.
+func TestReleaseSuppliesNoContentOfAnotherDocument(t *testing.T) {
+	skipUnlessLatestRelease(t)
+	t.Parallel()
+	knownbug.ExpectFailure(t, 180, "tablet-1 reads the photo of another channel")
+	f := startFleet(t)
+	tablet, content := f.getNode("tablet-1"), generateBytes(1000)
+	for _, n := range f.nodes[:len(f.nodes)-1] {
+		n.Binary = currentBinary
+		require.NoError(t, n.Restart(t.Context()))
+	}
+	putContent := func(n *cluster.Node, id, channel string) {
+		f.sendRequest(n, http.MethodPut, "/"+database+"/"+id, map[string]any{
+			"channels": []string{channel}, "_attachments": map[string]any{"photo": map[string]any{"data": content}},
+		}, nil)
+	}
+	putContent(f.getNode("tablet-2"), "foreign", otherChannel)
+	require.NoError(t, tablet.Client().SetOnline(t.Context(), false))
+	putContent(tablet, "own", sharedChannel)
+	require.NoError(t, tablet.Stop(t.Context()))
+	s, err := store.Open(store.Options{Directory: tablet.Config.Data, Profile: store.ProfileTablet})
+	require.NoError(t, err)
+	orders, err := s.Database(database)
+	require.NoError(t, err)
+	require.NoError(t, orders.EvictAttachments(t.Context(), 0, 0, func(string, uint64) bool { return true }))
+	require.NoError(t, s.Close())
+	require.NoError(t, tablet.Restart(t.Context()))
+	require.NoError(t, tablet.Client().SetOnline(t.Context(), true))
+	require.WaitUntil(t, "tablet-2 has the document", func() bool {
+		return f.getNode("tablet-2").Client().DoJSON(t.Context(), http.MethodGet, "/"+database+"/own", nil, nil) == nil
+	})
+	require.NoError(t, f.getNode("tablet-2").Restart(t.Context())) // The hub asks each new session.
+
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if cluster.WaitUntil(ctx, func() error { return f.checkPhoto(tablet, "own", content) }) == nil {
+		t.Error("tablet-1 reads the photo of another channel")
 	}
 }
