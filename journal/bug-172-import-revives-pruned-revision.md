@@ -16,4 +16,4 @@ refused, so a sync would delete those from peers.
 
 **Cost.** By calculation, 11 bytes on each line for each pruned revision: 175 KB for a branch with 16,384 of them.
 
-**Left.** The bug remains for an export of 0.3.0 or earlier, for a document of which a line was removed, and for one with over 16 leaves whose lines were reordered.
+**Left.** The bug remains for an export of 0.3.0 or earlier, for a document of which a line was removed (`TestImportOfAPartialHistorySupersedesPrunedRevisions`), and for one with over 16 leaves whose lines were reordered.

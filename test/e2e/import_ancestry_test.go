@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -32,5 +33,21 @@ func TestImportOfAHistorySupersedesPrunedRevisions(t *testing.T) {
 			t.Errorf("%s: a pruned revision is a leaf again, expected %d leaves: %s", name, len(lines), leaves)
 		}
 		slices.Reverse(lines)
+	}
+}
+
+func TestImportOfAPartialHistorySupersedesPrunedRevisions(t *testing.T) {
+	knownbug.ExpectFailure(t, 172, "a pruned revision is a leaf again")
+	hub := startHub(t)
+	const live = `"channels":["crew-1"]`
+	require.NoError(t, hub.Client().DoJSON(t.Context(), http.MethodPut, "/orders/_revs_limit", 2, nil))
+	runOnNode(t, hub, 0, "import", database, "--unedited", writeTemporaryFile(t, formatRevisionLine("a", "edcba", live)+formatRevisionLine("a", "wa", live)))
+	winnerLine, _, _ := strings.Cut(runOnNode(t, hub, 0, "export", database, "--history"), "\n")
+	runOnNode(t, hub, 0, "create", "copy")
+	for _, line := range []string{winnerLine, formatRevisionLine("a", "ba", live)} {
+		runOnNode(t, hub, 0, "import", "copy", "--unedited", writeTemporaryFile(t, line))
+	}
+	if leaves := runOnNode(t, hub, 0, "export", "copy", "--history"); strings.Count(leaves, `"_id"`) != 1 {
+		t.Errorf("a pruned revision is a leaf again, expected 1 leaf: %s", leaves)
 	}
 }

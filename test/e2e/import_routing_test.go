@@ -79,6 +79,9 @@ func TestImportByAUserRefusesRoutingThatItWouldDrop(t *testing.T) {
 	}
 	output := importAsUser("copy", 5)
 	expectText(t, output, `"moved": forbidden`, `"deleted": forbidden`, "administrator", "3 documents were refused")
+	if strings.Contains(output, "30 days") {
+		t.Errorf("a refused line has become a pending revision: %s", output)
+	}
 	if stored := runOnNode(t, hub, 0, "export", "copy", "--history"); strings.Count(stored, `"_id"`) != 1 || !strings.Contains(stored, `"plain"`) {
 		t.Errorf("the import has stored %s, expected only the document plain", stored)
 	}
