@@ -15,6 +15,8 @@ type Options struct {
 	// OmitAfter, unless 0, tells that the leaves which arrived after this sequence came from the
 	// receiver. The other leaves are then compared with those.
 	OmitAfter uint64
+	// PeerHoldsLeaves tells that the receiver has the body of every leaf, whatever the stamps say. It needs a Base.
+	PeerHoldsLeaves bool
 	// PeerDocumentCount, unless 0, replaces the id of a document that the receiver holds with a
 	// Reference. The first entry of a block decides.
 	PeerDocumentCount uint64
@@ -122,7 +124,9 @@ func (e *Encoder) appendState(document *Document, options *Options) bool {
 	s, columns, id := &e.state, &e.columns, document.ID
 	// No stamp is 0, so with that base everything is sent.
 	base := options.Base
-	if base < s.floor {
+	if base > 0 && options.PeerHoldsLeaves {
+		e.markBodiesHeld(base)
+	} else if base < s.floor {
 		base = 0
 	}
 	if base > 0 && options.OmitAfter > 0 {
@@ -241,6 +245,25 @@ func (e *Encoder) appendLeafDots(id string, leaf *revtree.EncodedLeaf) bool {
 	return err == nil && len(e.leafDots) <= maxDotCount
 }
 
+// markHeaderPending makes the entry carry the fields and the whole version vector of the state.
+func (e *Encoder) markHeaderPending() {
+	s := &e.state
+	s.fieldsStamp = pendingSequence
+	for index := range s.versionVectorStamps {
+		s.versionVectorStamps[index] = pendingSequence
+	}
+}
+
+// markBodiesHeld implements Options.PeerHoldsLeaves.
+func (e *Encoder) markBodiesHeld(base uint64) {
+	e.markHeaderPending()
+	for index := range e.state.Leaves {
+		stamps := &e.state.leafStamps[index]
+		stamps.header, stamps.fields = pendingSequence, pendingSequence
+		stamps.runs = append(stamps.runs[:0], run{len(e.state.Leaves[index].Body), base, 0})
+	}
+}
+
 // rebaseStamps implements Options.OmitAfter. The receiver has replaced the state that it held at
 // base, so only the bodies that it has sent are known to be there.
 func (e *Encoder) rebaseStamps(base, omitAfter uint64) {
@@ -257,10 +280,7 @@ func (e *Encoder) rebaseStamps(base, omitAfter uint64) {
 	if source == nil || !hasOwnLeaf {
 		return
 	}
-	s.fieldsStamp = pendingSequence
-	for index := range s.versionVectorStamps {
-		s.versionVectorStamps[index] = pendingSequence
-	}
+	e.markHeaderPending()
 	for index := range s.Leaves {
 		leaf, stamps := &s.Leaves[index], &s.leafStamps[index]
 		switch arrival := stamps.getArrival(); {

@@ -1,34 +1,38 @@
 package node_test
 
 import (
-	"fmt"
 	"testing"
+	"time"
 
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/store"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
 func TestRefusedIDsOfOneDeviceTakeBoundedMemory(t *testing.T) {
-	knownbug.ExpectFailure(t, 82, "bytes of refused ids")
-	const maxBytes = 16 << 20
-	runFleetTest(t, func(t *testing.T, f *fleet) {
-		f.grants["token"] = store.Access{Name: "tablet", Tier: store.TierDevice, Read: []string{"crew"}, Write: []string{"crew"}}
-		hub := f.add("hub", node.RoleHub, node.Link{})
-		tablet := f.add("tablet", node.RoleTablet, node.Link{Upstreams: buildURLs("hub"), Channels: []string{"crew"}, Token: "token", Manual: true})
-		edits := make([]store.Edit, maxBytes/document.MaxIDBytes+1)
-		for index := range edits {
-			edits[index] = store.Edit{ID: fmt.Sprintf("%0*d", document.MaxIDBytes, index), Body: []byte(`{"channels":["other"]}`), Channels: []string{"other"}}
-		}
-		_, err := tablet.getHandle().Write(edits)
-		require.NoError(t, err)
-		_, _ = tablet.Sync(t.Context(), databaseName, nil) // The hub refuses every document.
-		devices, err := hub.Devices(databaseName)
-		require.NoError(t, err)
-		if heldBytes := devices[0].DeferredCount * document.MaxIDBytes; heldBytes > maxBytes {
-			t.Errorf("the hub's session held %d bytes of refused ids, expected at most %d", heldBytes, maxBytes)
-		}
-	})
+	const maxBytes, refusalCount = 4 << 20, 2400
+	for name, budgetBytes := range map[string]int64{"steady link": 0, "short connections": 100_000} {
+		t.Run(name, func(t *testing.T) {
+			runResumeTest(t, func(f *resumeFixture) {
+				f.grants["token"] = store.Access{Name: "tablet", Tier: store.TierDevice, Read: crewChannels, Write: crewChannels}
+				f.link.Store(&unreliableLink{bytesPerSecond: 1 << 20, roundTrip: 20 * time.Millisecond, budgetBytes: budgetBytes})
+				f.tablet.writeMany(f.generateIDs(refusalCount, document.MaxIDBytes-32), "other")
+				f.tablet.edit("allowed", "crew")
+				_, err := f.syncFor(time.Hour, nil)
+				require.ErrorIs(t, err, node.ErrIncomplete)
+				if heldBytes := f.hub.countStoredDeferrals() * document.MaxIDBytes; heldBytes > maxBytes {
+					t.Errorf("the hub's session held %d bytes of refused ids, expected at most %d", heldBytes, maxBytes)
+				}
+				f.hub.requireGenerations("allowed", 1)
+				f.tablet.requireBacklog(refusalCount, refusalCount)
+
+				f.grants["token"] = store.Access{Name: "tablet", Tier: store.TierDevice, Read: crewChannels, WriteAll: true}
+				f.link.Store(nil)
+				f.tablet.sync()
+				f.hub.requireDocumentCount(refusalCount + 2)
+				f.tablet.requireBacklog(0, 0)
+			})
+		})
+	}
 }

@@ -73,7 +73,6 @@ func TestHotDocumentWithManyLargeLeavesArrives(t *testing.T) {
 }
 
 func TestImportedRevisionsDoNotReturnToTheirUploader(t *testing.T) {
-	knownbug.ExpectFailure(t, 93, "the next sync downloaded")
 	runResumeTest(t, func(f *resumeFixture) {
 		for index := range 50 {
 			path := []revtree.RevisionID{revtree.NewHashedRevisionID(1, [16]byte(f.generateBytes(16)))}
@@ -84,4 +83,18 @@ func TestImportedRevisionsDoNotReturnToTheirUploader(t *testing.T) {
 			t.Errorf("the next sync downloaded %d bytes after an upload of %d, expected at most a quarter", byteCount, upload.BytesSent)
 		}
 	})
+}
+
+func TestHotDocumentWithManyBranchesBlocksNoFirstDownload(t *testing.T) {
+	for _, budgetBytes := range []int64{0, connectionBudgetBytes} {
+		runResumeTest(t, func(f *resumeFixture) {
+			f.writeBranches(f.hub, 2000, 300, 3)
+			f.writeDocuments(f.hub, 20, 100, 0)
+			f.link.Store(&unreliableLink{bytesPerSecond: 100_000, roundTrip: 50 * time.Millisecond, budgetBytes: budgetBytes})
+			defer startWriting(100*time.Millisecond, func() { f.writeDocument(f.hub, "wide", 300, 0) })()
+			_, err := f.syncFor(150*time.Second, nil)
+			require.NoError(t, err)
+			f.tablet.requireDocumentCount(22)
+		})
+	}
 }

@@ -256,7 +256,8 @@ func (m *Checkpoint) transcode(c *codec) {
 	c.transcodeVarint(&m.HighWatermark)
 	transcodeList(c, &m.Cursors, MaxChannels, transcodeCursor)
 	transcodeList(c, &m.Deferred, MaxDeferred, transcodeDeferred)
-	hasDelivery := m.FeedEnd > 0 || len(m.Delivered) > 0
+	hasBounds := m.UnlistedRefusalCount > 0 || m.ExpiryDay > 0
+	hasDelivery := m.FeedEnd > 0 || len(m.Delivered) > 0 || hasBounds
 	if c.hasTrailer(len(m.StagedStates) > 0 || m.RetryPosition != "" || hasDelivery) {
 		transcodeList(c, &m.StagedStates, MaxDeferred, func(c *codec, state *Offer) {
 			c.transcodeText(&state.ID)
@@ -268,6 +269,10 @@ func (m *Checkpoint) transcode(c *codec) {
 	if c.hasTrailer(hasDelivery) {
 		c.transcodeVarint(&m.FeedEnd)
 		transcodeList(c, &m.Delivered, MaxDeferred, (*codec).transcodeVarint)
+	}
+	if c.hasTrailer(hasBounds) {
+		c.transcodeVarint(&m.UnlistedRefusalCount)
+		c.transcodeVarint(&m.ExpiryDay)
 	}
 }
 

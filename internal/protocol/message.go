@@ -209,4 +209,8 @@ type Checkpoint struct {
 	// Deferred that is in transfer, the position up to which its changes are merged.
 	FeedEnd   uint64
 	Delivered []uint64
+	// UnlistedRefusalCount counts the refusals before Cursors that Deferred had no room for.
+	UnlistedRefusalCount uint64
+	// ExpiryDay, unless 0, is when the checkpoint may be deleted, in days since the Unix epoch.
+	ExpiryDay uint64
 }

@@ -14,6 +14,7 @@ import (
 
 // Long channel lists could use up a short connection. So the Hello of a resumed session replaces them
 // with their SHA-256. The peer fetches the part that it has not staged yet, before any other message.
+// The Filter of an ad hoc pull then follows the lists in the same staged item.
 
 const (
 	defaultInlineListBytes = 2 << 10
@@ -32,11 +33,16 @@ func (s *session) abbreviateHello(hello *protocol.Hello) (*protocol.Hello, error
 	for _, channel := range slices.Concat(hello.RequestedChannels, hello.SentChannels, hello.HeldChannels) {
 		byteCount += len(channel)
 	}
+	messages := []protocol.Message{&protocol.Hello{RequestedChannels: hello.RequestedChannels, SentChannels: hello.SentChannels, HeldChannels: hello.HeldChannels}}
+	if s.pullsWithFilter() {
+		filter := &s.documentFilter.message
+		messages, byteCount = append(messages, filter), byteCount+8*len(filter.IDHashes)+len(filter.Selector)
+	}
 	inlineBytes := s.engine.tuning.InlineListBytes
 	if byteCount <= inlineBytes {
 		return hello, nil
 	}
-	lists, err := s.encodeStagedTransfer(true, &protocol.Hello{RequestedChannels: hello.RequestedChannels, SentChannels: hello.SentChannels, HeldChannels: hello.HeldChannels})
+	lists, err := s.encodeStagedTransfer(true, messages...)
 	if err != nil || lists.Length <= uint64(inlineBytes) || lists.Length > maxListBytes {
 		return hello, err
 	}
@@ -106,17 +112,19 @@ func (s *session) expandHello(ctx context.Context, peer *protocol.Hello) error {
 	if err != nil {
 		return err
 	}
-	reservedBytes := int64(0)
-	defer func() { s.engine.largeFrames.Release(reservedBytes) }()
-	lists, err := readStagedTransferFrame[*protocol.Hello](&s.engine.framer, bytes.NewReader(content), func(byteCount int64) error {
-		err := s.engine.largeFrames.Acquire(ctx, byteCount)
-		if err == nil {
-			reservedBytes = byteCount
-		}
-		return err
-	})
+	frames := bytes.NewReader(content)
+	lists, err := readListFrame[*protocol.Hello](ctx, s.engine, frames)
 	if err != nil {
 		return err
+	}
+	if frames.Len() > 0 {
+		filter, err := readListFrame[*protocol.Filter](ctx, s.engine, frames)
+		if err != nil {
+			return err
+		}
+		if err := s.acceptFilter(peer, filter); err != nil {
+			return err
+		}
 	}
 	peer.RequestedChannels, peer.SentChannels, peer.HeldChannels = lists.RequestedChannels, lists.SentChannels, lists.HeldChannels
 	s.countEvent(EventChannelDigest)
@@ -124,6 +132,19 @@ func (s *session) expandHello(ctx context.Context, peer *protocol.Hello) error {
 		return nil
 	}
 	return s.connection.writeAndFlush(new(protocol.Fetch))
+}
+
+// readListFrame decodes the next frame of the staged lists.
+func readListFrame[M protocol.Message](ctx context.Context, engine *Engine, frames *bytes.Reader) (M, error) {
+	reservedBytes := int64(0)
+	defer func() { engine.largeFrames.Release(reservedBytes) }()
+	return readStagedTransferFrame[M](&engine.framer, frames, func(byteCount int64) error {
+		err := engine.largeFrames.Acquire(ctx, byteCount)
+		if err == nil {
+			reservedBytes = byteCount
+		}
+		return err
+	})
 }
 
 // fetchChannelLists completes the staged item with the digest sha, which later sessions find too.

@@ -30,7 +30,7 @@ func getNamespace(access store.Access) string {
 }
 
 // checkpoint is the receiver's position: every entry of a channel up to its position has been
-// merged or is listed in deferred.
+// merged, is listed in deferred, or is counted in unlistedCount.
 type checkpoint struct {
 	prefix string
 	// storedKey and storedValue are what the store holds; the key may be of an earlier epoch.
@@ -46,6 +46,8 @@ type checkpoint struct {
 	positions     map[string]uint64
 	// deferred maps a document ID to the reason why it is not merged.
 	deferred map[string]string
+	// refusalBytes measures the refusals in deferred. unlistedCount counts further ones before the positions.
+	refusalBytes, unlistedCount int
 	// stagedStates maps a document in deferred to the digest of a staged transfer, if merging that
 	// staged transfer completes the document. Any other is requested again afterwards.
 	stagedStates map[string]uint64
@@ -136,7 +138,7 @@ func (c *checkpoint) restore(stored *protocol.Checkpoint) {
 		c.positions[cursor.Channel] = cursor.After
 	}
 	for _, entry := range stored.Deferred {
-		c.deferred[entry.ID] = entry.Reason
+		c.setDeferral(entry.ID, entry.Reason)
 		if Deferral(entry).IsInTransfer() {
 			c.delivery.setPending(entry.ID, 0)
 		}
@@ -149,6 +151,7 @@ func (c *checkpoint) restore(stored *protocol.Checkpoint) {
 	for _, state := range stored.StagedStates {
 		c.stagedStates[state.ID] = state.Digest
 	}
+	c.unlistedCount = int(stored.UnlistedRefusalCount)
 	c.retryPosition, c.retryTime = stored.RetryPosition, time.Unix(int64(stored.RetryTime), 0)
 }
 
@@ -208,6 +211,7 @@ func (s *session) encodeCheckpoint(c *checkpoint) []store.MetadataEntry {
 	for _, entry := range record.Deferred {
 		record.Delivered = append(record.Delivered, c.delivery.pending[entry.ID])
 	}
+	record.UnlistedRefusalCount, record.ExpiryDay = uint64(c.unlistedCount), s.computeExpiryDay()
 	record.RetryPosition, record.RetryTime = c.retryPosition, uint64(max(0, c.retryTime.Unix()))
 	for _, id := range slices.Sorted(maps.Keys(c.stagedStates)) {
 		record.StagedStates = append(record.StagedStates, protocol.Offer{ID: id, Digest: c.stagedStates[id]})

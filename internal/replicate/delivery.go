@@ -133,7 +133,7 @@ func (q *retryQueue) getDelivery() *protocol.Delivery {
 		return nil
 	}
 	c := q.checkpoint
-	return &protocol.Delivery{Through: c.delivery.getThrough(), RefusedCount: uint64(len(c.deferred) - len(c.delivery.pending))}
+	return &protocol.Delivery{Through: c.delivery.getThrough(), RefusedCount: uint64(c.countDeferred() - len(c.delivery.pending))}
 }
 
 // inferDelivery also serves a peer without CapabilityDelivery, while that lists all that it has in transfer.

@@ -79,8 +79,8 @@ func (s *session) buildWireHello() *protocol.Hello {
 func (s *session) pullsWithFilter() bool { return s.options.Filter != nil && s.options.Pull }
 
 // acceptFilter runs on the reader, before the Subscribe that publishes the filter to the sender.
-func (s *session) acceptFilter(m *protocol.Filter) (err error) {
-	if s.isClient || s.peer.ReplicaID != 0 || s.local.Peer || s.subscribed.Load() || s.documentFilter != nil {
+func (s *session) acceptFilter(peer *protocol.Hello, m *protocol.Filter) (err error) {
+	if s.isClient || peer.ReplicaID != 0 || peer.Peer || s.subscribed.Load() || s.documentFilter != nil {
 		return newUnexpectedError(m)
 	}
 	if s.documentFilter, err = compileFilter(*m); err != nil {

@@ -112,7 +112,11 @@ func (s *session) acceptHello(ctx context.Context, message protocol.Message, pro
 		}
 	}
 	if s.pullsWithFilter() {
-		if err := errors.Join(peer.Capabilities.Require(protocol.CapabilityFilter), tryEnqueue(s.outbox, &s.documentFilter.message)); err != nil {
+		err := peer.Capabilities.Require(protocol.CapabilityFilter)
+		if err == nil && s.channelLists == nil {
+			err = tryEnqueue(s.outbox, &s.documentFilter.message)
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -205,7 +205,7 @@ func (s *session) passToSender(ctx context.Context, message protocol.Message) er
 		}
 		return s.queueSubscribe(m)
 	case *protocol.Filter:
-		return s.acceptFilter(m)
+		return s.acceptFilter(s.peer, m)
 	case *protocol.Resend:
 	case *protocol.Request:
 		for _, item := range m.Items {

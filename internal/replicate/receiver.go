@@ -121,6 +121,7 @@ func (r *receiver) waitForReceiveLock(ctx context.Context) (err error) {
 }
 
 func (r *receiver) subscribe(ctx context.Context) error {
+	r.expireCheckpoints()
 	push, err := r.checkpoint.load()
 	if err != nil {
 		return err
@@ -268,6 +269,9 @@ func (r *receiver) advance(ctx context.Context) error {
 	r.publishCounts()
 	if len(r.checkpoint.deferred) > maxDeferred {
 		return fmt.Errorf("%w: more than %d documents are deferred", store.ErrLimitExceeded, maxDeferred)
+	}
+	if r.checkpoint.unlistedCount > 0 && len(r.checkpoint.deferred) == 0 {
+		return errUnlistedRefusals // Whatever let the listed documents pass may apply to these.
 	}
 	err := r.reportProgress()
 	if r.flushTimer == nil && (r.checkpoint.isChanged && (len(r.requests.pending) > 0 || !r.pages.pushed.isIdle()) || len(r.downloads.byID) > 0) {

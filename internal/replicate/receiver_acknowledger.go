@@ -53,7 +53,7 @@ func (a *acknowledger) acknowledge(settled bool, delivery *protocol.Delivery) er
 	// An acknowledgement without a merged page of this session would report no position.
 	hasDelivered := delivery != nil && delivery.Through > a.deliveredThrough && a.checkpoint.position.PageCount > 0
 	newlySettled := settled && (a.checkpoint.isReportStale || !a.sent.Settled)
-	hasStaleCount := uint64(len(a.checkpoint.deferred)) < a.sent.DeferredCount && time.Since(a.sendTime) >= countRefreshInterval
+	hasStaleCount := uint64(a.checkpoint.countDeferred()) < a.sent.DeferredCount && time.Since(a.sendTime) >= countRefreshInterval
 	if a.checkpoint.position.PageCount == a.sent.PageCount && !newlySettled && !hasStaleCount && !hasDelivered {
 		return nil
 	}
@@ -67,7 +67,7 @@ func (a *acknowledger) acknowledge(settled bool, delivery *protocol.Delivery) er
 	message := a.checkpoint.position
 	message.Settled = settled
 	message.Deferred = a.listReportedDeferred(settled)
-	message.DeferredCount = uint64(len(a.checkpoint.deferred))
+	message.DeferredCount = uint64(a.checkpoint.countDeferred())
 	a.addReplicaReport(&message)
 	if a.hasCapability(protocol.CapabilityDelivery) {
 		message.Delivery = delivery
@@ -93,7 +93,7 @@ func (a *acknowledger) acknowledge(settled bool, delivery *protocol.Delivery) er
 		p.Pull.allDeferred = allDeferred
 		p.Pull.Settled, p.Pull.hasInitialChanges, p.Pull.drainTime = settled, hasInitialChanges, time.Now().Add(bufferDrainDelay)
 		a.deliveries.recordDelivery(&a.deliveries.pull, &p.Pull, delivery)
-		p.Pull.Deferred, p.Pull.DeferredCount = ConvertDeferred(message.Deferred), len(a.checkpoint.deferred)
+		p.Pull.Deferred, p.Pull.DeferredCount = ConvertDeferred(message.Deferred), a.checkpoint.countDeferred()
 	})
 	if (settled || hasInitialChanges && delivery.RefusedCount == 0) && a.receiveLock != nil {
 		a.receiveLock.markCaughtUp()

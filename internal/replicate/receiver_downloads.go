@@ -286,7 +286,7 @@ func (m *downloadManager) discardDownload(id string) {
 
 func (m *downloadManager) clearDeferred(id string) {
 	if _, found := m.checkpoint.deferred[id]; found {
-		delete(m.checkpoint.deferred, id)
+		m.checkpoint.setDeferral(id, "")
 		m.checkpoint.delivery.removePending(id)
 		m.discardDownload(id)
 		m.options.Handle.ReleaseDownloads(id)

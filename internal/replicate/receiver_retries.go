@@ -202,6 +202,7 @@ func (q *retryQueue) retryNow(id, reason string, update func(*attempt)) {
 		q.urgentIDs = append(q.urgentIDs, id)
 	} else {
 		q.checkpoint.delivery.removePending(id)
+		q.limitRefusals(id)
 	}
 }
 
@@ -210,7 +211,9 @@ func (q *retryQueue) recordDeferral(id, reason string) {
 	const maxReasonBytes = 512
 	q.startSpaceWait(reason)
 	if reason = reason[:min(len(reason), maxReasonBytes)]; q.checkpoint.deferred[id] != reason {
-		q.checkpoint.deferred[id], q.checkpoint.isReportStale, q.checkpoint.isChanged = reason, true, true
+		// Either string may be part of a much larger one.
+		q.checkpoint.setDeferral(strings.Clone(id), strings.Clone(reason))
+		q.checkpoint.isReportStale, q.checkpoint.isChanged = true, true
 	}
 }
 
@@ -249,4 +252,5 @@ func (q *retryQueue) refuseDocument(id, reason string) {
 	q.checkpoint.setStagedState(id, 0)
 	q.checkpoint.delivery.removePending(id)
 	q.checkpoint.doneCount++
+	q.limitRefusals(id)
 }

@@ -38,8 +38,8 @@ type feedScanner struct {
 	// peerBuckets is replaced by filter before the first page.
 	peerBuckets []uint64
 	filter      *bucketFilter
-	// peerOrigins has the store.Entry.Origin of each epoch of the peer.
-	peerOrigins []uint64
+	// peerOrigins has the store.Entry.Origin of each epoch of the peer, and amendedOrigins its store.DeriveAmendedOrigin.
+	peerOrigins, amendedOrigins []uint64
 	// knownDigests holds states that the peer has, or that this session has pushed ahead of the feed.
 	knownDigests map[string]uint64
 
@@ -61,7 +61,8 @@ func (f *feedScanner) handleSubscribe(m *protocol.Subscribe) {
 	}
 	f.cursors = buildCursors(f.local.SentChannels, positions)
 	for _, epoch := range f.peer.Epochs {
-		f.peerOrigins = append(f.peerOrigins, f.options.Handle.Access().DeriveOrigin(epoch.ID))
+		origin := f.options.Handle.Access().DeriveOrigin(epoch.ID)
+		f.peerOrigins, f.amendedOrigins = append(f.peerOrigins, origin), append(f.amendedOrigins, store.DeriveAmendedOrigin(origin))
 	}
 	f.handle = f.options.Handle
 	if omitsPastRemovals(f.peer, f.cursors) {

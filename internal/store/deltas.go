@@ -12,8 +12,9 @@ type DeltaRequest struct {
 	ID string
 	// LocalityKey and Sequence are as in TransferRequest.
 	LocalityKey, Sequence uint64
-	// OmitAfter is as in delta.Options.
-	OmitAfter uint64
+	// OmitAfter and PeerHoldsLeaves are as in delta.Options. The latter applies to the state at Sequence.
+	OmitAfter       uint64
+	PeerHoldsLeaves bool
 }
 
 // DeltaOptions applies to all requests of one ReadDeltas.
@@ -41,7 +42,7 @@ func (h *Handle) ReadDeltas(encoder *delta.Encoder, requests []DeltaRequest, opt
 			}
 			var transfer Transfer
 			document := splitPayload(stored.Payload).getDocument(request.ID, sequence)
-			entryOptions.OmitAfter = request.OmitAfter
+			entryOptions.OmitAfter, entryOptions.PeerHoldsLeaves = request.OmitAfter, request.PeerHoldsLeaves && sequence == request.Sequence
 			isEncoded := sequence != 0 && encoder.AppendEntry(&document, &entryOptions)
 			if isEncoded {
 				transfer = source.describeRecord(&stored, sequence)

@@ -152,6 +152,8 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 	result.Changed = merged.Changed
 	if (merged.Changed || c.refetch.action == refetchEndDispute) && c.state.Digest() == transfer.Digest() {
 		c.origin = batch.Origin
+	} else if merged.Changed && options.VerifyID != nil && transfer.HasLeavesOf(c.state) {
+		c.origin = DeriveAmendedOrigin(batch.Origin) // This node has added its dot to a leaf whose id it cannot verify.
 	}
 	isRestored := c.loadError != nil && c.state.Digest() == c.previous.Digest
 	if c.state.LeafCount() > 0 && (batch.FromUpstream || isRestored) && coversAll(c.state, marker.announced, c.refetch.announced) {

@@ -72,6 +72,9 @@ func (a Access) DeriveOrigin(epochID uint64) uint64 {
 	return binary.BigEndian.Uint64(digest[:])
 }
 
+// DeriveAmendedOrigin returns the Entry.Origin of a state that has the leaves of the client of origin, but not its digest.
+func DeriveAmendedOrigin(origin uint64) uint64 { return -origin }
+
 // FullAccess grants everything.
 var FullAccess = Access{ReadAll: true, WriteAll: true, Tier: TierHub}
 
@@ -135,7 +138,7 @@ type Entry struct {
 	Winner    revtree.RevisionID
 	LeafCount int
 	// Origin is the MergeBatch.Origin of the peer whose transfer had exactly this digest,
-	// or 0 after a local edit or a merge that differs from the transfer.
+	// or 0 after a local edit or a merge that differs from the transfer. DeriveAmendedOrigin has the exception.
 	Origin  uint64
 	Deleted bool
 	// HasAmbiguousWinner is set if a peer of an older version needs Database.DisambiguateWinners.

@@ -92,18 +92,29 @@ func (s *rawSession) requireNoMarker() {
 	}
 }
 
-// push offers one document, answers the request for it, and returns why it was deferred, or "".
+// push offers one document, answers each request for it, and returns why it was deferred, or "".
 func (s *rawSession) push(id string, document protocol.Document) (reason string) {
 	s.t.Helper()
 	s.send(&protocol.Offers{Offers: []protocol.Offer{{ID: id, Digest: 1}}, Through: math.MaxUint64, HighWatermark: math.MaxUint64, Complete: true})
-	receiveMessage[*protocol.Request](s)
-	s.send(&protocol.Documents{Documents: []protocol.Document{document}})
-	for _, entry := range receiveMessage[*protocol.Acknowledgement](s).Deferred {
-		if entry.ID == id {
-			return entry.Reason
+	for {
+		switch m := receiveMessage[protocol.Message](s).(type) {
+		case *protocol.Close:
+			s.t.Fatal(m)
+		case *protocol.Request:
+			s.send(&protocol.Documents{Documents: []protocol.Document{document}})
+		case *protocol.Acknowledgement:
+			for _, entry := range m.Deferred {
+				if entry.ID == id {
+					reason = entry.Reason
+				}
+			}
+			// The server requests a forbidden document once more before it refuses it.
+			if m.Settled || reason != "it changed while it was being transferred" {
+				return reason
+			}
+			reason = ""
 		}
 	}
-	return ""
 }
 
 // buildState returns a state whose only leaf is new and whose version vector covers the first edits of writer.
