@@ -10,4 +10,7 @@
 
 **Cost.** Beyond 256 refusals, one read for each of them in each report.
 
-**Left.** A client gets no report, and so does not evict, if it may access 256 of the refused documents, or if there are more than 4,096.
+**Second fix.** 90d3ebe had left the filter out, so tablets still evicted nothing. It is back, and with a new capability a report lists up to 4,096 documents, damaged ones too:
+`TestManyDamagedDocumentsOnAHubStopNoOtherEviction`.
+
+**Left.** With 4,096 exclusions a client gets no report: `TestThousandsOfRefusalsOnADepotStopNoEviction` is expected to fail. For 0.3.0 and in a resumed session, 256 accessible ones suffice.

@@ -21,7 +21,7 @@ For it, every node requires the bytes as content of that document. A marked refe
 A lost tablet, a full disk or a short jump of the clock excused it before. The budget check exempts the files of such a document.
 
 **Cost.** While content is missing, ordinary nodes of earlier releases and stock peers do not get that document, `export` fails, and the document is neither dropped nor evicted.
-It counts toward the 256 damaged documents that stop all drops. Earlier releases show a `revpos` above 2^53. Each node that lacks the content sends one request a minute.
+It counts toward the 4,096 damaged documents that stop all drops. Earlier releases show a `revpos` above 2^53. Each node that lacks the content sends one request a minute.
 
 **Options that lost,** by reasoning. A placeholder under the same revision id avoids 148 and 149, but not 147. Refusing a reference whose file another document has would show whether a digest is stored.
 Giving stock peers the revision without the attachment would make them delete their copy.

@@ -191,7 +191,7 @@ func (n *Node) getReplicas(database *store.Database) protocol.Replicas {
 		return l.replicas
 	})
 	if isFullReplica(n.options.Role, database.Subscription()) {
-		return replicas.Exclude(database.ListDamagedDocuments(protocol.MaxReportedDeferred))
+		return replicas.Exclude(database.ListDamagedDocuments(protocol.MaxExclusions))
 	}
 	return replicas
 }

@@ -97,7 +97,7 @@ func TestReplacedSessionBetweenHubsDoesNotRestoreAWithdrawnExclusion(t *testing.
 
 func TestTruncatedListsProveNoReplicas(t *testing.T) {
 	hub := &protocol.Hello{Role: string(RoleHub), Epochs: []protocol.Epoch{{ID: 1}}}
-	damaged := make([]string, protocol.MaxReportedDeferred)
+	damaged := make([]string, protocol.MaxExclusions)
 	for index := range damaged {
 		damaged[index] = strconv.Itoa(index)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -243,21 +244,53 @@ func TestDepotRetainsTheAttachmentsOfADroppedDocument(t *testing.T) {
 }
 
 func TestManyRefusalsOnADepotStopNoOtherDropOrEviction(t *testing.T) {
+	for name, token := range map[string]string{"other channel": "tablet", "readable channel": ""} {
+		t.Run(name, func(t *testing.T) { checkDeletionsBehindRefusals(t, token, 300) })
+	}
+}
+
+func TestThousandsOfRefusalsOnADepotStopNoEviction(t *testing.T) {
+	knownbug.ExpectFailure(t, 120, "tablet has the content of photo 0: true, expected false")
+	checkDeletionsBehindRefusals(t, "tablet", 4200)
+}
+
+func checkDeletionsBehindRefusals(t *testing.T, tabletToken string, refusalCount int) {
 	runWithTwoHubs(t, func(t *testing.T, f *fleet, hub, _ *member) {
 		f.addCrewGrants()
 		f.mutex.Lock()
 		f.grants["depot"] = store.Access{Name: "depot", ReadAll: true, Write: []string{"crew", "other"}, Tier: store.TierDepot}
 		f.mutex.Unlock()
 		depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub-1"), Token: "depot"})
-		tablet := f.add("tablet", node.RoleTablet, node.Link{Upstreams: buildURLs("depot"), Channels: []string{"crew"}, Token: "tablet", OnDemand: true, AttachmentBudgetBytes: 1})
+		tablet := f.add("tablet", node.RoleTablet, node.Link{Upstreams: buildURLs("depot"), Channels: []string{"crew"}, Token: tabletToken, OnDemand: true, AttachmentBudgetBytes: 1})
 		waitUntilQuiescent()
-		depot.editMany("mistyped", 300)
+		depot.editMany("mistyped", refusalCount)
 		hub.edit("moved", "crew")
 		waitUntilQuiescent()
 		hub.edit("moved", "other")
+		photo := tablet.attachPhoto("a")
 		waitUntilQuiescent()
 		if tablet.holdsState("moved") {
 			t.Error("the tablet keeps a removed document that two hubs hold")
 		}
+		tablet.requireDownloaded(false, photo)
+	})
+}
+
+func TestManyDamagedDocumentsOnAHubStopNoOtherEviction(t *testing.T) {
+	runWithTwoHubs(t, func(t *testing.T, f *fleet, hub1, hub2 *member) {
+		lost := hub1.storeAttachment([]byte("lost"))
+		for index := range 300 {
+			hub1.edit(fmt.Sprint("damaged-", index), "other", lost)
+		}
+		waitUntilQuiescent()
+		hub1.removeBlobFiles(lost.SHA256)
+		hub2.losePhoto("damaged-0", lost)
+		tablet := f.add("tablet", node.RoleTablet, node.Link{Upstreams: buildURLs("hub-1"), Channels: []string{"crew"}, OnDemand: true, AttachmentBudgetBytes: 1})
+		photo := tablet.attachPhoto("a")
+		waitUntilQuiescent()
+		if actual := len(hub2.getDatabase().ListDamagedDocuments(1000)); actual != 300 {
+			t.Fatalf("hub-2 has %d damaged documents, expected 300", actual)
+		}
+		tablet.requireDownloaded(false, photo)
 	})
 }

@@ -41,6 +41,8 @@ const (
 	CapabilityRefusalRanges
 	// CapabilityWriterNotices adds Notice.WritableHashes.
 	CapabilityWriterNotices
+	// CapabilityLongExclusions raises the list of a ReplicaReport from MaxReportedDeferred to MaxExclusions.
+	CapabilityLongExclusions
 	capabilityLimit
 )
 

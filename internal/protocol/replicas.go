@@ -2,6 +2,9 @@ package protocol
 
 import "slices"
 
+// MaxExclusions bounds the list of a ReplicaReport under CapabilityLongExclusions.
+const MaxExclusions = 4096
+
 // Replicas tells how much of a node's database the hubs durably hold.
 type Replicas struct {
 	// Two hubs cover every state that the node had at Sequence, except those of the ids in Excluded.
@@ -22,9 +25,9 @@ func (r *Replicas) Excludes(documentID string) bool {
 	return isExcluded
 }
 
-// Exclude returns r without the documents ids. A list of MaxReportedDeferred may be truncated, so the result then covers nothing.
+// Exclude returns r without the documents ids. A list of MaxExclusions may be truncated, so the result then covers nothing.
 func (r *Replicas) Exclude(ids []string) Replicas {
-	if r.Sequence == 0 || len(ids) >= MaxReportedDeferred {
+	if r.Sequence == 0 || len(ids) >= MaxExclusions {
 		return Replicas{}
 	}
 	result := *r
@@ -44,11 +47,8 @@ type ReplicaReport struct {
 }
 
 func transcodeReplicaReport(c *codec, r *ReplicaReport) {
-	if !c.decoding && len(r.Replicas.Excluded) > MaxReportedDeferred {
-		r = &ReplicaReport{StoredSequence: r.StoredSequence} // A truncated list would claim too much.
-	}
 	c.transcodeVarint(&r.StoredSequence)
 	c.transcodeVarint(&r.Replicas.Sequence)
 	c.transcodeFlags(&r.Replicas.IsSingleCopy)
-	transcodeList(c, &r.Replicas.Excluded, MaxReportedDeferred, (*codec).transcodeText)
+	transcodeList(c, &r.Replicas.Excluded, MaxExclusions, (*codec).transcodeText)
 }

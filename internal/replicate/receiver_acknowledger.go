@@ -144,9 +144,9 @@ func (a *acknowledger) buildReport(storedSequence uint64, delay time.Duration) *
 	a.replicaLoss.follow(a.database.WatchReplicaLoss(), a.receiverWake.Wake)
 	report := &protocol.ReplicaReport{StoredSequence: storedSequence}
 	if a.isBetweenFullReplicas() {
-		report.StoredSequence, report.Replicas.Excluded = 0, a.database.ListDamagedDocuments(protocol.MaxReportedDeferred)
+		report.StoredSequence, report.Replicas.Excluded = 0, a.database.ListDamagedDocuments(a.getExclusionLimit())
 	} else {
-		report.Replicas = a.options.GetReplicas()
+		report.Replicas = a.limitExclusions(a.options.GetReplicas())
 	}
 	a.reportTimer, a.reportDelay = nil, delay
 	if report.Replicas.Sequence < report.StoredSequence || len(report.Replicas.Excluded) > 0 {

@@ -106,14 +106,16 @@ func (d *Database) ListDamagedDocuments(limit int) []string {
 	return ids
 }
 
-// SelectAccessibleDocuments returns those of ids whose channel history meets the read or write grants of h.
+// SelectAccessibleDocuments returns, sorted, those of ids whose channel history meets the write grants or the present or former read grants of h.
 func (h *Handle) SelectAccessibleDocuments(ids []string) (selected []string, err error) {
 	err = h.database.readHeaders(len(ids), func(index int) string { return ids[index] }, func(_ *reader, index int, pointer *layout.Header) error {
-		if pointer.Exists() && (h.read.MeetsHistory(pointer.Channels) || h.write.MeetsHistory(pointer.Channels)) {
+		isReader, err := h.hasBeenReadable(pointer)
+		if isReader || h.access.ReadAll || pointer.Exists() && h.write.MeetsHistory(pointer.Channels) {
 			selected = append(selected, ids[index])
 		}
-		return nil
+		return err
 	})
+	slices.Sort(selected)
 	return selected, err
 }
 
