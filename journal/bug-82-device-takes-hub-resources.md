@@ -12,5 +12,7 @@
 
 **Cost.** A device whose deltas keep failing uploads whole documents for up to a minute.
 
-**Left.** The memory of refused ids; no fix was tried. Ending the session at a byte limit would let those documents hold up the device's others, so the ids have to move to disk.
-`TestRefusedIDsOfOneDeviceTakeBoundedMemory` is expected to fail.
+**Refused ids.** A session with a device keeps 4 MiB of ids and reasons, and counts further refusals. The checkpoint passes those, so they hold up no other document;
+ending the session at the limit would have. The next ordinary session retries them by reading the feed from its start. The 60,000 ids now hold 24 MiB of the heap.
+Test: `TestRefusedIDsOfOneDeviceTakeBoundedMemory`, which now measures the stored list instead of the reported count.
+Cost: such a device reconciles in every sync, and an unlisted document that it corrects stays counted until then. The limit is per session, of which a credential has 32, and does not apply to depots.

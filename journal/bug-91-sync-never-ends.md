@@ -1,0 +1,15 @@
+# Bug 91: on breaking links, a push did not return and a restored depot stayed at 503
+
+**Found by** the tester of the documented limits.
+
+**Symptom.** A one-shot sync to a 0.2.0 hub never returned while photos kept arriving. A restored depot stayed unready while a large credential kept changing.
+
+**Cause.** That hub reports no delivered position. In `_auth`, every session awaited the latest change of every document.
+
+**Fix.** The client infers the position from the ids that leave the hub's list of transfers. In `_auth`, only documents that may withdraw access need their latest change.
+
+**Test.** `TestPushToAnOlderHubReturnsWhilePhotosKeepArriving` and `TestRestoredDepotBecomesReadyWhileALargeCredentialKeepsChanging`.
+
+**Cost.** None was measured.
+
+**Left.** A truncated list proves nothing of the ids after its end, so the push can still last until the photos stop. No Go test shows that case.
