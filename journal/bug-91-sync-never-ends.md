@@ -6,7 +6,7 @@
 
 **Cause.** That hub reports no delivered position. In `_auth`, every session awaited the latest change of every document.
 
-**Fix.** The client infers the position from the ids that leave the hub's list of transfers. In `_auth`, only documents that may withdraw access need their latest change.
+**Fix.** The client infers the position from the ids that leave the hub's list of transfers, and the first such position ends the push. Waiting for three, as with other servers, failed in 6 of 7 runs of the script. In `_auth`, only documents that may withdraw access need their latest change.
 
 **Test.** `TestPushToAnOlderHubReturnsWhilePhotosKeepArriving` and `TestRestoredDepotBecomesReadyWhileALargeCredentialKeepsChanging`.
 

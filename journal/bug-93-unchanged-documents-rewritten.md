@@ -9,3 +9,4 @@ of all data on the relay. Test: `TestRepeatedRelayFromCouchDBChangesNothing`. Co
 **Imported revisions returned to their uploader.** A server adds its dot to a leaf whose id it cannot verify, and then pushed the whole state back. The feed entry now records
 that the client has those leaves, and the delta copies their bodies. Offering the state instead saved nothing, because a transfer carries the body of a leaf with a new dot.
 Test: `TestImportedRevisionsDoNotReturnToTheirUploader`. Cost: if the client has edited the document meanwhile, the delta fails and it requests the state.
+A page with such an entry is always pushed. At first it was not, so a client without a checkpoint still got the bodies.

@@ -15,7 +15,7 @@ type Options struct {
 	// OmitAfter, unless 0, tells that the leaves which arrived after this sequence came from the
 	// receiver. The other leaves are then compared with those.
 	OmitAfter uint64
-	// PeerHoldsLeaves tells that the receiver has the body of every leaf, whatever the stamps say. It needs a Base.
+	// PeerHoldsLeaves tells that the receiver has the body of every leaf, whatever the stamps say.
 	PeerHoldsLeaves bool
 	// PeerDocumentCount, unless 0, replaces the id of a document that the receiver holds with a
 	// Reference. The first entry of a block decides.
@@ -124,7 +124,8 @@ func (e *Encoder) appendState(document *Document, options *Options) bool {
 	s, columns, id := &e.state, &e.columns, document.ID
 	// No stamp is 0, so with that base everything is sent.
 	base := options.Base
-	if base > 0 && options.PeerHoldsLeaves {
+	if options.PeerHoldsLeaves {
+		base = max(base, 1)
 		e.markBodiesHeld(base)
 	} else if base < s.floor {
 		base = 0

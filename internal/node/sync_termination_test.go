@@ -73,10 +73,19 @@ func TestHotDocumentWithManyLargeLeavesArrives(t *testing.T) {
 }
 
 func TestImportedRevisionsDoNotReturnToTheirUploader(t *testing.T) {
+	t.Run("with a checkpoint", func(t *testing.T) { checkImportedUpload(t, "hub") })
+	t.Run("without a checkpoint", func(t *testing.T) { checkImportedUpload(t, "empty") })
+}
+
+// checkImportedUpload fails if a tablet downloads the bodies that it has imported and uploaded to upstream.
+func checkImportedUpload(t *testing.T, upstream string) {
 	runResumeTest(t, func(f *resumeFixture) {
+		f.add("empty", node.RoleHub, node.Link{})
+		f.tablet = f.add("importer", node.RoleTablet, node.Link{Upstreams: buildURLs(upstream), Channels: crewChannels, Token: "token", Manual: true})
+		f.tablet.sync()
 		for index := range 50 {
 			path := []revtree.RevisionID{revtree.NewHashedRevisionID(1, [16]byte(f.generateBytes(16)))}
-			f.writeEdits(f.tablet, store.Edit{ID: fmt.Sprint("order-", index), Path: path, Body: f.generateBody(5000)})
+			f.writeEdits(f.tablet, store.Edit{ID: fmt.Sprint("order-", index), Path: path, Body: f.generateBody(7600)})
 		}
 		upload := f.tablet.sync()
 		if byteCount := upload.BytesReceived + f.tablet.sync().BytesReceived; byteCount > upload.BytesSent/4 {

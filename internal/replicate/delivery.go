@@ -124,7 +124,9 @@ func (d *deliveries) recordDelivery(tracker *deliveryTracker, direction *Directi
 	}
 	// Each further delivery includes what was written during the one before, which usually ends a one-shot sync.
 	const minDeliveryCount = 3
-	direction.hasOnlyLaterChanges = tracker.deliveryCount >= minDeliveryCount
+	// A growing backlog may never let followTransfers infer another.
+	isInferred := tracker == &d.push && d.pushedTransfers.deliveredThrough > 0
+	direction.hasOnlyLaterChanges = tracker.deliveryCount >= minDeliveryCount || isInferred && tracker.deliveryCount > 0
 }
 
 // getDelivery returns nil until the refusals of earlier sessions have been retried.

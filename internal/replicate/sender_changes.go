@@ -215,7 +215,7 @@ func (p *pagePusher) readChanges(b *changesBuilder, options store.DeltaOptions) 
 			if p.isClient && p.pullStage.Load() >= conflictsMerged && p.conflicts.contains(entry.ID) {
 				request.OmitAfter = p.edits.highWatermark
 			}
-			request.PeerHoldsLeaves = slices.Contains(p.feed.amendedOrigins, entry.Origin)
+			request.PeerHoldsLeaves = !b.page.isResent && slices.Contains(p.feed.amendedOrigins, entry.Origin)
 			requests, indexes = append(requests, request), append(indexes, index)
 		}
 	}

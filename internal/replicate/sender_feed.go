@@ -143,7 +143,10 @@ func (f *feedScanner) extendPage(ctx context.Context, page *outgoingPage) error 
 				f.skipped.add(entry, !scanned.Complete)
 			}
 		} else if digest, isOffered := f.selectDigest(entry); isOffered {
-			isPushed := page.isPushed && digest != 0 && f.isLackedByPeer(entry)
+			// Only a delta can omit the body of a leaf that has gained a dot.
+			isAmended := f.push != nil && slices.Contains(f.amendedOrigins, entry.Origin)
+			isPushed := (f.isPushing || isAmended) && digest != 0 && f.isLackedByPeer(entry)
+			page.isPushed = page.isPushed || isPushed
 			isConflict := isPushed && idHashes(f.push.Edits).contains(entry.ID)
 			page.entries = append(page.entries, pageEntry{Entry: *entry, digest: digest, isPushed: isPushed, isConflict: isConflict})
 		}
