@@ -16,6 +16,7 @@ import (
 	"github.com/portmere/coppice/internal/couchclient"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -53,6 +54,18 @@ func TestPushFailsWhileAShardLacksItsQuorum(t *testing.T) {
 }
 
 func TestPullDetectsRestoreOfSourceThatRefusesCheckpoints(t *testing.T) {
+	checkPullDetectsRestore(t, func(r *http.Request) bool { return r.Method == http.MethodPut })
+}
+
+func TestPullDetectsRestoreOfSourceThatAlsoRefusesRevsDiff(t *testing.T) {
+	knownbug.ExpectFailure(t, 18, "documents; restored: true")
+	checkPullDetectsRestore(t, func(r *http.Request) bool {
+		return r.Method == http.MethodPut || strings.HasSuffix(r.URL.Path, "_revs_diff")
+	})
+}
+
+func checkPullDetectsRestore(t *testing.T, isRefused func(*http.Request) bool) {
+	t.Helper()
 	f := newFixture(t, false)
 	var hasRestored atomic.Bool
 	feedRequestCount := 0
@@ -65,10 +78,10 @@ func TestPullDetectsRestoreOfSourceThatRefusesCheckpoints(t *testing.T) {
 				hasRestored.Store(true)
 			}
 		}
-		if r.Method == http.MethodPut {
+		if isRefused(r) {
 			w.WriteHeader(http.StatusForbidden)
 		}
-		return r.Method == http.MethodPut
+		return isRefused(r)
 	})
 	remote.writeSource("undone-", 550)
 	f.replicate()

@@ -3,6 +3,8 @@ package httpapi
 import (
 	"strings"
 	"testing"
+
+	"github.com/portmere/coppice/test/knownbug"
 )
 
 func TestFeedEndsWhenItsRequestsAlternateBetweenServers(t *testing.T) {
@@ -29,4 +31,22 @@ func TestFeedEndsWhenItsRequestsAlternateBetweenServers(t *testing.T) {
 	if last := servers[0].get(`/db/_changes?since=1-a-1.2-%22-2`).query("last_seq"); strings.Contains(last, `"`) {
 		t.Errorf("last_seq = %s, expected no quote", last)
 	}
+}
+
+func TestFeedEndsWhenItsRequestsAlternateBetweenFiveServers(t *testing.T) {
+	knownbug.ExpectFailure(t, 92, "the feed has not ended")
+	servers := make([]*testServer, 5)
+	for index := range servers {
+		servers[index] = startTestServer(t)
+		servers[index].putMany(25, 0)
+	}
+	since := "0"
+	for index := range 4 * len(servers) {
+		page := servers[index%len(servers)].get("/db/_changes?limit=10&since=" + since)
+		if len(strings.Fields(page.query("results.*.id"))) < 10 {
+			return
+		}
+		since = page.query("last_seq")
+	}
+	t.Fatal("the feed has not ended after 4 pages of each server, expected 3")
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/bubbletest"
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -160,5 +161,24 @@ func TestServerWithUnrecoveredDocumentsEndsNoRecovery(t *testing.T) {
 		tablet.sync()
 		require.NoError(t, tablet.readAsClient("order"))
 		require.NoError(t, tablet.CheckReady(databaseName))
+	})
+}
+
+func TestOnlyUpstreamWithoutAChannelEndsNoRecovery(t *testing.T) {
+	knownbug.ExpectFailure(t, 32, "document not found, expected node is not ready")
+	bubbletest.Run(t, func(t *testing.T) {
+		f := newFleet(t)
+		f.add("hub", node.RoleHub, node.Link{})
+		f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub"), Channels: []string{"crew-1"}})
+		tablet := f.add("tablet", node.RoleTablet, node.Link{Upstreams: buildURLs("depot"), Channels: []string{"crew-1", "crew-2"}})
+		waitUntilQuiescent()
+		disk := tablet.backUpToDisk()
+		tablet.edit("order", "crew-2")
+		waitUntilQuiescent()
+		tablet.restartFrom(disk)
+		waitUntilQuiescent()
+		if err := tablet.readAsClient("order"); err != nil {
+			require.ErrorIs(t, err, node.ErrNotReady)
+		}
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -65,5 +66,12 @@ func TestAbandonedEngineClosesItsTables(t *testing.T) {
 	require.ErrorIs(t, e.abandoned.Err(), syscall.EIO)
 	for range e.fs.openTables.Range {
 		t.Fatal("a table is open, expected none")
+	}
+}
+
+func TestReadErrorInACompactionAbandonsNoEngine(t *testing.T) {
+	knownbug.ExpectFailure(t, 83, "the engine was abandoned with its memtables")
+	if err := failCompaction(t, errorfs.OpFileReadAt, syscall.EIO, 1).abandoned.Err(); err != nil {
+		t.Fatalf("the engine was abandoned with its memtables: %v", err)
 	}
 }
