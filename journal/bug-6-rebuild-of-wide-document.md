@@ -13,7 +13,7 @@ kept counter covers a lost leaf or its parent, and the next merge would delete t
 **Tests.** `TestRebuildKeepsTheReadableLeavesOfAWideDocument`, `TestRepairKeepsTheRestOfAWideDocumentWithLostParts`.
 
 **Cost.** One more dot on each kept leaf, on every node. A kept leaf that other nodes have superseded is recognized by a path or a fingerprint, or
-becomes a conflict.
+becomes a conflict. Simulation seeds 110000377, 112005875 and 112007136 failed so, right after a rebuild; `TestSalvageDiscardsALeafWhoseDescendantHasPrunedIt` is expected to fail.
 
 **Left.** A document whose leaves all came from the upstream is still deleted and fetched again, because a node without a write grant could never
 upload the new dots. If the register's own entries are lost, the node routes by the leaves until its next merge. A part that fails its checksum inside
