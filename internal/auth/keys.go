@@ -6,8 +6,10 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"time"
 )
@@ -15,6 +17,8 @@ import (
 // signingKeyCount covers the current key and the next one. The next key is
 // published in advance, so a depot that is cut off during a rotation already knows it.
 const signingKeyCount = 2
+
+var keyIDPattern = regexp.MustCompile(`^[0-9a-f]{16}$`)
 
 type signingKey struct {
 	id         string
@@ -86,14 +90,24 @@ func (a *Authenticator) RotateKey() (keyID string, err error) {
 	return a.signingKeys[0].id, nil
 }
 
-// RevokeKey invalidates every token signed by a key of any hub.
+// RevokeKey invalidates every token signed by a key of any hub. A hub that has lost records
+// accepts any well-formed keyID, because depots may hold keys that it lacks.
 func (a *Authenticator) RevokeKey(keyID string) error {
 	unlock, err := a.beginManagement()
 	if err != nil {
 		return err
 	}
 	defer unlock()
-	return a.updateKey(keyID, func(key *keyRecord) { key.Revoked = true })
+	if err := a.updateLossTime(); err != nil {
+		return err
+	}
+	err = a.updateKey(keyID, func(key *keyRecord) { key.Revoked = true })
+	if !errors.Is(err, ErrNotFound) || a.lossTime.Load() == 0 || !keyIDPattern.MatchString(keyID) {
+		return err
+	}
+	var batch recordBatch
+	a.addSignedRevocation(&batch, keyPrefix+keyID, time.Now().UnixMilli())
+	return a.replica.commit(&batch)
 }
 
 func (a *Authenticator) updateKey(keyID string, update func(*keyRecord)) error {
@@ -133,7 +147,7 @@ func (a *Authenticator) ListKeys() ([]KeyInfo, error) {
 	err := listRecords(a.replica.handle.Load(), keyPrefix, func(id string, key keyRecord) {
 		info := KeyInfo{ID: id, Issuer: key.Issuer, CreatedAt: key.CreatedAt, Status: "active"}
 		switch {
-		case key.Revoked:
+		case key.Revoked, a.replica.signedRevocations.getCutoff(keyPrefix+id) > 0:
 			info.Status = "revoked"
 		case !key.RetiredAt.IsZero():
 			info.Status = "retired"

@@ -97,11 +97,12 @@ func FindGrantlessDepot(err error) *Principal {
 	return refusal.principal
 }
 
-// A UserVersion is a live leaf of a user's record that is no removal.
+// A UserVersion is a live leaf of a user's record.
 type UserVersion struct {
 	Name      string             `json:"name"`
 	Revision  revtree.RevisionID `json:"rev"`
 	UpdatedAt int64              `json:"updated_at_ms"`
+	IsRemoval bool               `json:"removed,omitzero"`
 }
 
 // userLeaves collects the leaves of a userRecord, winner first.
@@ -125,8 +126,8 @@ func (a *Authenticator) listUserVersions(lossTime int64) (versions []UserVersion
 		readErrors = append(readErrors, err)
 		leaves := append([]userLeaves{stored.value}, stored.value.losers...)
 		for index, revision := range stored.leaves {
-			if leaf := leaves[index]; !leaf.Removed && leaf.UpdatedAt <= lossTime {
-				versions = append(versions, UserVersion{name, revision, leaf.UpdatedAt})
+			if leaf := leaves[index]; leaf.UpdatedAt <= lossTime {
+				versions = append(versions, UserVersion{name, revision, leaf.UpdatedAt, leaf.Removed})
 			}
 		}
 	})
@@ -143,13 +144,31 @@ func (a *Authenticator) listLongGrants() (map[string]Grants, error) {
 	})
 }
 
+// hasOtherIssuer tells whether a hub other than nodeName has published a key.
+func (r *replica) hasOtherIssuer(nodeName string) bool {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	for _, key := range r.keys {
+		if key.Issuer != nodeName {
+			return true
+		}
+	}
+	return false
+}
+
 // supersedeLostUsers writes this hub's state of each user of which a depot holds a lost version, such that it
 // prevails there, but not over a later change. It must follow that depot's signed revocations, and requires writeMutex.
 func (a *Authenticator) supersedeLostUsers(versions []UserVersion, lossTime int64) error {
+	if a.lossTime.Load() == 0 && a.replica.hasOtherIssuer(a.options.NodeName) {
+		return nil // Without a recorded loss, an unknown version may be a peer's confirmed change.
+	}
 	handle, lostTimes := a.replica.handle.Load(), map[string]int64{}
 	for _, version := range versions {
 		if err := ValidateName(version.Name); err != nil {
 			return fmt.Errorf("%w: users: %w", ErrInvalidRequest, err)
+		}
+		if version.IsRemoval && a.replica.getAccount(version.Name) == nil {
+			continue // Both deny the user, and a new removal would prevail over a peer's later version.
 		}
 		isKnown := false
 		if err := handle.View(userPrefix+version.Name, func(d *store.Document) error {
