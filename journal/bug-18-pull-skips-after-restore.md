@@ -13,4 +13,11 @@ now covers 32 requests instead of 24, and `TestCheckpointNeverPassesAnUnfinished
 
 **Cost.** Three more requests for each page of 500 changes, and four with a filter.
 
-**Left.** A gateway that refuses both checkpoints and `_revs_diff` leaves no evidence of a restore.
+**Behind a gateway.** One that refused both checkpoints and `_revs_diff` left no evidence. The pull now asks `_bulk_get` there, which it needs anyway.
+That downloads the bodies of the last two pages with each check. Test: `TestPullDetectsRestoreOfSourceThatAlsoRefusesRevsDiff`.
+
+**Pruned revisions.** A reading of the fix gave this lead, and CouchDB 3.3.1 with a `_revs_limit` of 1 confirmed that it reports an edited document's listed revision as missing.
+Each such edit restarted the session, and five in a row failed the call. A revision that is older than the whole history of the source's winner is now no evidence.
+Test: `TestPullDoesNotTakeAPrunedRevisionForARestore`.
+
+**Left.** If the source refuses checkpoints, and every document that its restore has undone is edited `_revs_limit` times past the lost revision before the next check, the restore looks like pruning.

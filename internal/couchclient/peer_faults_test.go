@@ -16,7 +16,6 @@ import (
 	"github.com/portmere/coppice/internal/couchclient"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -58,10 +57,41 @@ func TestPullDetectsRestoreOfSourceThatRefusesCheckpoints(t *testing.T) {
 }
 
 func TestPullDetectsRestoreOfSourceThatAlsoRefusesRevsDiff(t *testing.T) {
-	knownbug.ExpectFailure(t, 18, "documents; restored: true")
 	checkPullDetectsRestore(t, func(r *http.Request) bool {
 		return r.Method == http.MethodPut || strings.HasSuffix(r.URL.Path, "_revs_diff")
 	})
+}
+
+// The source answers as CouchDB does, which has no record of a pruned revision.
+func TestPullDoesNotTakeAPrunedRevisionForARestore(t *testing.T) {
+	f := newFixture(t, false)
+	require.NoError(t, f.remote.Database().SetRevsLimit(2))
+	var mutex sync.Mutex
+	ids, revisions, diffCount := []string{"first", "second"}, make([]revtree.RevisionID, 2), 0
+	editDocument := func(index int) {
+		for range 3 {
+			revisions[index] = writeEdits(t, f.remote, store.Edit{ID: ids[index], Parent: revisions[index], Body: []byte("{}")})
+		}
+	}
+	editDocument(0)
+	editDocument(1)
+	writeDocuments(t, f.remote, "order-", 3)
+	f.setInterceptor(func(w http.ResponseWriter, r *http.Request, _ http.Handler) bool {
+		if !strings.HasSuffix(r.URL.Path, "_revs_diff") {
+			return false
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		index := diffCount % len(ids)
+		diffCount++
+		fmt.Fprintf(w, `{%q:{"missing":[%q]}}`, ids[index], revisions[index].String())
+		editDocument(index)
+		return true
+	})
+	if statistics := f.replicate(); statistics.LastError != "" || diffCount == 0 {
+		t.Errorf("LastError = %q after %d requests of _revs_diff, expected no error", statistics.LastError, diffCount)
+	}
+	f.requireConverged()
 }
 
 func checkPullDetectsRestore(t *testing.T, isRefused func(*http.Request) bool) {

@@ -94,7 +94,7 @@ func (p *puller) copyPage(ctx context.Context, source page, result *pageResult) 
 		}
 		return p.storeRevisions(ctx, revisions, result)
 	}
-	err = p.fetchRevisions(ctx, missing, func(reference revisionReference, data jsontext.Value, cause remote.StatusError) error {
+	err = p.remote.fetchRevisions(ctx, missing, func(reference revisionReference, data jsontext.Value, cause remote.StatusError) error {
 		if data == nil {
 			// A revision that is still absent in a later session was purged, or superseded by a later change.
 			if !source.retry || cause.Kind != "not_found" {
@@ -165,13 +165,13 @@ func (p *puller) findMissingRevisions(changes []change, result *pageResult) ([]r
 
 // fetchRevisions streams _bulk_get. It calls visit for each leaf that is or extends a reference,
 // or once with nil data and the cause if there is none.
-func (p *puller) fetchRevisions(ctx context.Context, references []revisionReference, visit func(reference revisionReference, data jsontext.Value, cause remote.StatusError) error) error {
+func (r *remoteDatabase) fetchRevisions(ctx context.Context, references []revisionReference, visit func(reference revisionReference, data jsontext.Value, cause remote.StatusError) error) error {
 	input, err := json.Marshal(map[string]any{"docs": references})
 	if err != nil {
 		return err
 	}
 	query := url.Values{"revs": {"true"}, "latest": {"true"}, "att_encoding_info": {"true"}}
-	response, err := p.remote.sendRequest(ctx, request{method: http.MethodPost, path: "/_bulk_get", query: query}.withJSON(input))
+	response, err := r.sendRequest(ctx, request{method: http.MethodPost, path: "/_bulk_get", query: query}.withJSON(input))
 	if err != nil {
 		return err
 	}
@@ -181,7 +181,7 @@ func (p *puller) fetchRevisions(ctx context.Context, references []revisionRefere
 	decoder := jsontext.NewDecoder(body, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
 	for _, expected := range []string{"{", "results", "["} {
 		if token, err := decoder.ReadToken(); err != nil || token.String() != expected {
-			return errors.Join(fmt.Errorf("_bulk_get of %s: expected %q", p.remote.url, expected), err)
+			return errors.Join(fmt.Errorf("_bulk_get of %s: expected %q", r.url, expected), err)
 		}
 	}
 	// The response has one result per reference, in order.
@@ -198,9 +198,9 @@ func (p *puller) fetchRevisions(ctx context.Context, references []revisionRefere
 			if err := visit(reference, nil, remote.StatusError{Kind: "too_large", Reason: errResponseTooLarge.Error()}); err != nil || index == len(references)-1 {
 				return err
 			}
-			return p.fetchRevisions(ctx, references[index+1:], visit)
+			return r.fetchRevisions(ctx, references[index+1:], visit)
 		} else if err != nil {
-			return fmt.Errorf("_bulk_get of %s: read document %q: %w", p.remote.url, reference.ID, err)
+			return fmt.Errorf("_bulk_get of %s: read document %q: %w", r.url, reference.ID, err)
 		}
 		if len(entry.Documents) == 0 {
 			err = visit(reference, nil, remote.StatusError{Kind: "not_found", Reason: "missing"})

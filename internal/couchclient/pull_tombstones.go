@@ -37,7 +37,7 @@ func (p *puller) omitResolutionTombstones(ctx context.Context, batch []document.
 		return batch, nil
 	}
 	isOmitted := map[string]bool{}
-	err := p.fetchRevisions(ctx, references, func(reference revisionReference, data jsontext.Value, cause remote.StatusError) error {
+	err := p.remote.fetchRevisions(ctx, references, func(reference revisionReference, data jsontext.Value, cause remote.StatusError) error {
 		id := reference.ID
 		var leaf document.Parsed
 		var err error

@@ -7,6 +7,12 @@ import (
 	"net/url"
 	"slices"
 	"sync"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/remote"
+	"github.com/portmere/coppice/internal/revtree"
 )
 
 var errFeedRolledBack = errors.New("the source lacks a revision that its feed has listed: it was restored")
@@ -50,18 +56,67 @@ func (w *feedWitness) verifyChanges(ctx context.Context) error {
 	if len(listed) == 0 {
 		return nil
 	}
-	differences, err := w.remote.diffRevisions(ctx, listed)
-	if isDenial(err) {
-		return nil // A gateway may admit only the requests of a stock pull.
+	missing, err := w.findMissingRevisions(ctx, listed)
+	if err == nil {
+		err = w.removePrunedRevisions(ctx, missing)
 	}
-	lostIDs := make(map[string]bool)
-	for id, difference := range differences {
-		if len(difference.Missing) > 0 && !difference.isRefused {
-			lostIDs[id], err = true, errFeedRolledBack
+	if err != nil || len(missing) == 0 {
+		return err
+	}
+	w.changes, w.lostIDs = nil, make(map[string]bool)
+	for id := range missing {
+		w.lostIDs[id] = true
+	}
+	return errFeedRolledBack
+}
+
+// findMissingRevisions returns the revisions of listed that the source lacks, by document id.
+func (w *feedWitness) findMissingRevisions(ctx context.Context, listed map[string][]string) (map[string][]string, error) {
+	missing := make(map[string][]string)
+	differences, err := w.remote.diffRevisions(ctx, listed)
+	if !isDenial(err) {
+		for id, difference := range differences {
+			if len(difference.Missing) > 0 && !difference.isRefused {
+				missing[id] = difference.Missing
+			}
+		}
+		return missing, err
+	}
+	// A gateway may admit only the requests of a stock pull, which include _bulk_get.
+	var references []revisionReference
+	for id, revisions := range listed {
+		for _, revision := range revisions {
+			references = append(references, revisionReference{id, revision})
 		}
 	}
-	if len(lostIDs) > 0 {
-		w.changes, w.lostIDs = nil, lostIDs
+	return missing, w.remote.fetchRevisions(ctx, references, func(reference revisionReference, data jsontext.Value, cause remote.StatusError) error {
+		if data == nil && cause.Kind == "not_found" {
+			missing[reference.ID] = append(missing[reference.ID], reference.Revision)
+		}
+		return nil
+	})
+}
+
+// removePrunedRevisions removes from missing each revision that is older than the whole history of a leaf at the source.
+func (w *feedWitness) removePrunedRevisions(ctx context.Context, missing map[string][]string) error {
+	if len(missing) == 0 {
+		return nil
 	}
-	return err
+	var references []revisionReference
+	for id := range missing {
+		references = append(references, revisionReference{ID: id})
+	}
+	return w.remote.fetchRevisions(ctx, references, func(reference revisionReference, data jsontext.Value, _ remote.StatusError) error {
+		// Without a readable history, the revisions still count as missing.
+		if leaf, err := document.Parse(data); err == nil && len(leaf.Path) > 0 {
+			missing[reference.ID] = slices.DeleteFunc(missing[reference.ID], func(text string) bool {
+				revision, err := revtree.ParseRevisionID(text)
+				return err == nil && revision.Generation() < leaf.Path[len(leaf.Path)-1].Generation()
+			})
+			if len(missing[reference.ID]) == 0 {
+				delete(missing, reference.ID)
+			}
+		}
+		return nil
+	})
 }
