@@ -1,10 +1,12 @@
 package httpapi
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
-	"github.com/portmere/coppice/test/knownbug"
+	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/require"
 )
 
 func TestFeedEndsWhenItsRequestsAlternateBetweenServers(t *testing.T) {
@@ -33,20 +35,60 @@ func TestFeedEndsWhenItsRequestsAlternateBetweenServers(t *testing.T) {
 	}
 }
 
-func TestFeedEndsWhenItsRequestsAlternateBetweenFiveServers(t *testing.T) {
-	knownbug.ExpectFailure(t, 92, "the feed has not ended")
-	servers := make([]*testServer, 5)
+// requireFeedEnds reads a page from each server in turn, and requires every feed to end within roundCount rounds.
+func requireFeedEnds(t *testing.T, servers []*testServer, roundCount int) {
+	t.Helper()
+	since, receivedIDs := "0", map[string]bool{}
+	for index := range (roundCount + 1) * len(servers) {
+		page := servers[index%len(servers)].get("/db/_changes?limit=10&since=" + since)
+		ids := strings.Fields(page.query("results.*.id"))
+		if len(ids) > 0 && index >= roundCount*len(servers) {
+			t.Fatalf("the feed of server %d has not ended after %d pages", index%len(servers), roundCount)
+		}
+		for _, id := range ids {
+			receivedIDs[id] = true
+		}
+		since = page.query("last_seq")
+	}
+	for _, s := range servers {
+		for id := range strings.FieldsSeq(s.get("/db/_all_docs").query("rows.*.id")) {
+			expectEqual(t, id+" was received", receivedIDs[id], true)
+		}
+	}
+}
+
+func TestFeedEndsWhenItsRequestsAlternateBetweenManyServers(t *testing.T) {
+	t.Parallel()
+	servers := make([]*testServer, 9)
 	for index := range servers {
 		servers[index] = startTestServer(t)
 		servers[index].putMany(25, 0)
 	}
-	since := "0"
-	for index := range 4 * len(servers) {
-		page := servers[index%len(servers)].get("/db/_changes?limit=10&since=" + since)
-		if len(strings.Fields(page.query("results.*.id"))) < 10 {
-			return
+	requireFeedEnds(t, servers, 3)
+}
+
+func TestFeedEndsBetweenAServerAndOneSeededFromItsBackup(t *testing.T) {
+	t.Parallel()
+	original, directory := startTestServer(t), t.TempDir()
+	original.putMany(25, 0)
+	require.NoError(t, store.Restore(strings.NewReader(original.get("/_backup").body), store.Options{Directory: directory}))
+	seeded := openTestServer(t, directory, Options{})
+	for _, writer := range []*testServer{original, seeded} {
+		for index := range 6 {
+			writer.put(fmt.Sprintf("/db/later-%t-%d", writer == seeded, index), "{}")
 		}
-		since = page.query("last_seq")
+		requireFeedEnds(t, []*testServer{original, seeded}, 4)
+		requireFeedEnds(t, []*testServer{seeded, original}, 4)
 	}
-	t.Fatal("the feed has not ended after 4 pages of each server, expected 3")
+}
+
+func TestChangesOfGrantsDoNotAccumulateTokens(t *testing.T) {
+	t.Parallel()
+	s, since := startTestServer(t), "0"
+	s.put("/db/order", `{"channels":["x"]}`)
+	for index := range 5 {
+		name := fmt.Sprint("crew-", index)
+		since = s.withChannels(name, name, "x").get("/db/_changes?since="+since).check("results.*.id", "order").query("last_seq")
+	}
+	expectEqual(t, "tokens in "+since, len(strings.Split(since, ".")), 2)
 }

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"math"
 	"regexp"
 	"slices"
 	"strconv"
@@ -20,11 +21,12 @@ import (
 // The epoch is masked with the reader's grants, so that a change of grants also restarts the feed.
 //
 // Behind a load balancer, one reader follows the feeds of several servers. So a token is followed by those
-// that the request had from other servers, each after a dot, and every server resumes from its own.
+// that the request had from other servers, each after a dot, and every server resumes from its own. It then
+// also ends with "-<issuer>", because a server that was seeded from a backup issues tokens of the original's epochs.
 
-const maxForeignTokens = 3
+const maxForeignTokens = 63
 
-var tokenPattern = regexp.MustCompile(`^\d{1,20}-[0-9a-z]{1,13}-\d{1,20}$`)
+var tokenPattern = regexp.MustCompile(`^\d{1,20}-[0-9a-z]{1,13}-\d{1,20}(-[0-9a-z]{1,7})?$`)
 
 // sequenceCodec issues and checks the tokens of one database for one reader.
 type sequenceCodec struct {
@@ -52,7 +54,16 @@ func (c *sequenceCodec) formatSuffix(highWatermark uint64) string {
 			owner = epoch
 		}
 	}
-	return "-" + strconv.FormatUint(owner.ID^c.grantMask, 36) + "-" + strconv.FormatUint(highWatermark, 10) + c.foreignTokens
+	suffix := "-" + strconv.FormatUint(owner.ID^c.grantMask, 36) + "-" + strconv.FormatUint(highWatermark, 10)
+	if c.foreignTokens == "" {
+		return suffix
+	}
+	return suffix + "-" + c.formatIssuer() + c.foreignTokens
+}
+
+// formatIssuer names the incarnation of the database. A collision can repeat changes, but skips none.
+func (c *sequenceCodec) formatIssuer() string {
+	return strconv.FormatUint(c.database.IncarnationID()&math.MaxUint32, 36)
 }
 
 func (c *sequenceCodec) formatToken(sequence, highWatermark uint64) string {
@@ -72,25 +83,34 @@ func (c *sequenceCodec) parseToken(token string) (position uint64, err error) {
 		if err != nil || !hasSuffix && strings.Contains(token, ".") {
 			return 0, newBadRequestError("Malformed sequence supplied in 'since' parameter.")
 		}
-		isOwn, isInHistory := c.classifySuffix(suffix, durable)
+		isForeign, isInHistory := c.classifySuffix(suffix, durable)
 		if sequence <= durable && (!hasSuffix || isInHistory) {
 			position = max(position, sequence)
-		} else if !isOwn && foreignCount < maxForeignTokens && tokenPattern.MatchString(part) {
+		}
+		if isForeign && foreignCount < maxForeignTokens && tokenPattern.MatchString(part) {
 			c.foreignTokens, foreignCount = c.foreignTokens+"."+part, foreignCount+1
 		}
 	}
 	return position, nil
 }
 
-// classifySuffix tells whether suffix names an epoch of the database, and whether that still has its high watermark.
-func (c *sequenceCodec) classifySuffix(suffix string, durable uint64) (isOwn, isInHistory bool) {
-	epochText, highWatermarkText, _ := strings.Cut(suffix, "-")
+// classifySuffix tells whether another server may need the token, and whether the database has its high watermark.
+func (c *sequenceCodec) classifySuffix(suffix string, durable uint64) (isForeign, isInHistory bool) {
+	epochText, rest, _ := strings.Cut(suffix, "-")
+	highWatermarkText, issuer, hasIssuer := strings.Cut(rest, "-")
 	maskedID, epochError := strconv.ParseUint(epochText, 36, 64)
 	highWatermark, highWatermarkError := strconv.ParseUint(highWatermarkText, 10, 64)
 	epochs := c.database.Epochs()
 	index := slices.IndexFunc(epochs, func(epoch store.Epoch) bool { return epoch.ID == maskedID^c.grantMask })
-	if epochError != nil || highWatermarkError != nil || index < 0 {
+	switch {
+	case epochError != nil || highWatermarkError != nil:
 		return false, false
+	case index == len(epochs)-1 && highWatermark > durable:
+		return false, false // Later writes would make a retained copy of this token look valid.
 	}
-	return true, highWatermark <= durable && (index == len(epochs)-1 || highWatermark < epochs[index+1].FirstSequence)
+	isInHistory = index >= 0 && highWatermark <= durable && (index == len(epochs)-1 || highWatermark < epochs[index+1].FirstSequence)
+	if hasIssuer {
+		return issuer != c.formatIssuer(), isInHistory
+	}
+	return !isInHistory, isInHistory
 }
