@@ -17,5 +17,12 @@ once after it has answered a manual link. The old, growing value remains only to
 **Second fix.** The tester of the photo fixes pointed out that an offline node with a full disk still evicted on its last report, and a manual depot repeated its report for good.
 Such a node now refuses the new attachment, and a manual link's report ends after 5 minutes: `TestTabletEvictsForANewAttachmentOnlyWhileConnected`, `TestReportOfAManualDepotExpires`.
 
-**Left.** A restore of both hubs within those 5 minutes goes unnoticed (`TestReportOfAManualDepotEndsAtARestore`, expected to fail). Without that time, no client of a manual depot could ever free space.
-Nodes of 0.3.0 ignore a lower report.
+**Third fix.** A restore of both hubs within those 5 minutes went unnoticed. Reading the code showed a second way: a manual tablet's download from a depot of the same epoch
+started an eviction on the report of its last sync, however old. A manual link now requests the report over HTTP. A depot holds one request open for the 5 minutes, and withdraws its own report
+at any failure, new epoch or lower report. An eviction outside a sync confirms the report with one request.
+`TestReportOfAManualDepotEndsAtARestore`, `TestDownloadRenewsNoWithdrawnReportOfAManualTablet` and `TestManualTabletEvictsForSpaceOnlyOnAConfirmedReport` show it.
+
+It costs a manual depot one request every 5 s for 5 minutes after a sync. Its clients free nothing once it is cut off, or behind a server of 0.3.0.
+Ending the report with the session would have been simpler, but no manual client of a manual depot could then free space.
+
+**Left.** Nodes of 0.3.0 ignore a lower report. No change to this version alters that.

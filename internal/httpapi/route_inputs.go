@@ -111,7 +111,7 @@ var routeInputs = map[string]routeInput{
 	"DELETE /{db}/_refused/{id}": {parameters: parameterTypes{"digest": textType}},
 	"GET /{db}/_conflicts":       {parameters: parameterTypes{"channel": textType, "after": textType, "limit": integerType, "include_docs": booleanType}},
 	"POST /{db}/_resolve/{id}":   bodyInput,
-	"GET /{db}/_attachment":      {parameters: parameterTypes{"id": textType, "sha256": textType, "length": integerType, "offset": integerType, "channel": textType, "retained_after": textType, "forward": newEnumType("true", "false")}},
+	"GET /{db}/_attachment":      {parameters: parameterTypes{"id": textType, "sha256": textType, "length": integerType, "offset": integerType, "channel": textType, "retained_after": textType, "report": integerType, "known": textType, "peer": textType, "forward": newEnumType("true", "false")}},
 	"PUT /{db}/_pins/{id}":       {parameters: parameterTypes{"attachment": textType}},
 	"DELETE /{db}/_pins/{id}":    {parameters: parameterTypes{"attachment": textType}},
 	"GET /{db}/_devices":         {parameters: mergeParameters(pageParameters, parameterTypes{"older_than": integerType, "prefix": textType})},

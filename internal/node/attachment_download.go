@@ -33,8 +33,9 @@ const (
 	busyRetryDelay       = 200 * time.Millisecond
 	// progressHeader comes with 202. It grows while content arrives at the server or further upstream.
 	progressHeader = "Coppice-Progress"
-	// replicatedHeader comes with 200. It is the result of findReplicatedState.
-	replicatedHeader = "Coppice-Replicated-Digest"
+	// replicatedHeader and replicatedSequenceHeader come with 200. They are the results of findReplicatedState.
+	replicatedHeader         = "Coppice-Replicated-Digest"
+	replicatedSequenceHeader = "Coppice-Replicated-Sequence"
 	// epochHeader comes with 200. It is the current epoch of the server's database.
 	epochHeader = "Coppice-Epoch"
 	// absentHeader comes with 404, and holds a key of absenceErrors. A 404 without it may be a proxy's.
@@ -178,7 +179,8 @@ func (d *download) completeUpload(ctx context.Context, serverURL string, upload 
 	if err == nil {
 		release() // The lease of the download keeps the file.
 		epoch, _ := strconv.ParseUint(response.Header.Get(epochHeader), 10, 64)
-		d.link.attachments.recordReplicatedState(d.id, response.Header.Get(replicatedHeader), epoch)
+		sequence, _ := strconv.ParseUint(response.Header.Get(replicatedSequenceHeader), 10, 64)
+		d.link.attachments.recordReplicatedState(d.id, response.Header.Get(replicatedHeader), reportSource{remote.RedactURL(serverURL), epoch, sequence})
 	}
 	return err
 }
@@ -236,6 +238,8 @@ func (l *link) sendAttachmentRequest(ctx context.Context, serverURL string, quer
 func (n *Node) ServeAttachment(ctx context.Context, w http.ResponseWriter, query url.Values, handle *store.Handle) error {
 	if query.Has(retainedAfterParameter) {
 		return serveRetentions(w, query, handle)
+	} else if query.Has(reportParameter) {
+		return n.serveReport(ctx, w, query, handle)
 	}
 	sha, shaError := hex.DecodeString(query.Get("sha256"))
 	length, lengthError := strconv.ParseInt(query.Get("length"), 10, 64)
@@ -267,7 +271,9 @@ func (n *Node) ServeAttachment(ctx context.Context, w http.ResponseWriter, query
 	if content.Size() != length {
 		return fmt.Errorf("%w: `length` is %d, but the attachment has %d bytes", ErrInvalidRequest, length, content.Size())
 	}
-	w.Header().Set(replicatedHeader, n.findReplicatedState(handle, id))
+	sequence, digest := n.findReplicatedState(handle, id)
+	w.Header().Set(replicatedHeader, digest)
+	w.Header().Set(replicatedSequenceHeader, fmt.Sprint(sequence))
 	w.Header().Set(epochHeader, fmt.Sprint(handle.Database().CurrentEpoch().ID))
 	w.Header().Set("Content-Type", "application/octet-stream")
 	w.Header().Set("Content-Length", fmt.Sprint(length-offset))

@@ -2,7 +2,9 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"maps"
+	"net/url"
 	"reflect"
 	"slices"
 	"time"
@@ -13,10 +15,16 @@ import (
 	"github.com/portmere/coppice/internal/store"
 )
 
+// A reportSource is the upstream, by its redacted URL and its epoch, that has reported the hubs to hold its database up to sequence.
+type reportSource struct {
+	server          string
+	epoch, sequence uint64
+}
+
 // evictionState is guarded by link.mutex.
 type evictionState struct {
-	// epoch is that of the upstream that has answered last.
-	epoch uint64
+	// reportSource is the upstream that has answered last.
+	reportSource
 	// replicatedSequences holds, by document, the sequence of a state that a download has shown to be on two hubs.
 	// A link that syncs only on request would otherwise learn that in a later sync.
 	replicatedSequences map[string]uint64
@@ -42,8 +50,12 @@ func (m *attachmentManager) followReplicasLocked() {
 		}
 		evictable = r.replicas.Exclude(deferredIDs)
 	}
-	m.eviction.answerTime = time.Now().Round(0)
+	source := reportSource{server: l.groups[0].server, epoch: r.epoch}
+	if evictable.Sequence > 0 { // Before the first acknowledgement, the tracker may be that of another epoch.
+		source.sequence = r.tracker.proven.storedSequence
+	}
 	if m.eviction.epoch == r.epoch && reflect.DeepEqual(evictable, l.stored.Evictable) {
+		m.eviction.setSource(source)
 		return
 	}
 	if m.eviction.epoch != r.epoch || evictable.Sequence < l.stored.Evictable.Sequence {
@@ -53,18 +65,25 @@ func (m *attachmentManager) followReplicasLocked() {
 		delete(m.eviction.replicatedSequences, id)
 	}
 	l.stored.Evictable = evictable
-	m.recordAnswerLocked(r.epoch)
+	m.recordAnswerLocked(source)
 }
 
-func (m *attachmentManager) recordAnswerLocked(epoch uint64) {
-	m.eviction.epoch, m.eviction.answerTime = epoch, time.Now().Round(0)
+func (e *evictionState) setSource(source reportSource) {
+	if e.epoch == source.epoch {
+		source.sequence = max(source.sequence, e.sequence)
+	}
+	e.reportSource, e.answerTime = source, time.Now().Round(0)
+}
+
+func (m *attachmentManager) recordAnswerLocked(source reportSource) {
+	m.eviction.setSource(source)
 	m.eviction.answerCount++
 	m.link.markDirtyLocked()
 	notify.Send(m.wake)
 }
 
-// recordReplicatedState takes the result of findReplicatedState from the server with epoch, which is 0 before 0.4.0.
-func (m *attachmentManager) recordReplicatedState(id, digest string, epoch uint64) {
+// recordReplicatedState takes the result of findReplicatedState from source, whose epoch is 0 before 0.4.0.
+func (m *attachmentManager) recordReplicatedState(id, digest string, source reportSource) {
 	l := m.link
 	if digest == "" || !m.isOnDemand() {
 		return
@@ -72,21 +91,21 @@ func (m *attachmentManager) recordReplicatedState(id, digest string, epoch uint6
 	sequence, localDigest := readStateDigest(l.getUploadHandle(), id)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if epoch == 0 {
-		epoch = m.eviction.epoch
-	} else if epoch != m.eviction.epoch && l.groups[0].connected {
+	if source.epoch == 0 {
+		source.epoch = m.eviction.epoch
+	} else if source.epoch != m.eviction.epoch && l.groups[0].connected {
 		return
-	} else if epoch != m.eviction.epoch {
+	} else if source.epoch != m.eviction.epoch {
 		l.stored.Evictable = protocol.Replicas{}
 		clear(m.eviction.replicatedSequences)
 	}
 	if localDigest == digest {
 		m.eviction.replicatedSequences[id] = sequence
 	}
-	m.recordAnswerLocked(epoch)
+	m.recordAnswerLocked(source)
 }
 
-// enforceBudget evicts only while an upstream is connected, or has just answered a manual link.
+// enforceBudget evicts while an upstream is connected, and once after it has answered a manual link.
 func (m *attachmentManager) enforceBudget(ctx context.Context) error {
 	l := m.link
 	l.mutex.Lock()
@@ -96,7 +115,7 @@ func (m *attachmentManager) enforceBudget(ctx context.Context) error {
 	if !isCurrent {
 		return nil
 	}
-	if err := m.evictAttachments(ctx, 0); err != nil {
+	if err := m.evictOnCurrentReport(ctx, 0); err != nil {
 		return err
 	}
 	l.mutex.Lock()
@@ -112,17 +131,34 @@ func (m *attachmentManager) evictForSpace(missingBytes int64) error {
 		return context.Cause(l.lifetime)
 	}
 	l.database.TrimPartialDownloads(int64(l.database.AttachmentBytes())-missingBytes, m.isDownloading)
-	l.mutex.Lock()
-	isCurrent := l.groups[0].connected || l.isManual() && time.Since(m.eviction.answerTime).Abs() < manualReportLifetime
-	l.mutex.Unlock()
-	if !isCurrent {
-		return nil
-	}
-	return m.evictAttachments(l.lifetime, missingBytes)
+	return m.evictOnCurrentReport(l.lifetime, missingBytes)
 }
 
-// evictAttachments calls store.Database.EvictAttachments with the latest report of an upstream.
-func (m *attachmentManager) evictAttachments(ctx context.Context, missingBytes int64) error {
+// evictOnCurrentReport evicts nothing unless an upstream is connected, or confirms the report that it has given a manual link.
+func (m *attachmentManager) evictOnCurrentReport(ctx context.Context, missingBytes int64) error {
+	l := m.link
+	l.mutex.Lock()
+	isConnected, source := l.groups[0].connected, m.eviction.reportSource
+	isRecent := l.isManual() && time.Since(m.eviction.answerTime).Abs() < manualReportLifetime
+	hasReport := l.stored.Evictable.Sequence > 0 || len(m.eviction.replicatedSequences) > 0
+	l.mutex.Unlock()
+	if isConnected {
+		return m.evictAttachments(ctx, missingBytes, func(string) bool { return l.groups[0].connected })
+	} else if !isRecent || !hasReport || !l.database.NeedsEviction(m.getBudget(), missingBytes) {
+		return nil
+	}
+	report, err := l.requestReport(ctx, source.server, url.Values{reportParameter: {fmt.Sprint(source.sequence)}})
+	if err != nil || report.Epoch != source.epoch || !report.IsCovered || report.IsSingleCopy {
+		return nil // A manual link does not retry. Its next sync or download evicts.
+	}
+	return m.evictAttachments(ctx, missingBytes, func(id string) bool {
+		return m.eviction.epoch == source.epoch && !slices.Contains(report.Excluded, id)
+	})
+}
+
+// evictAttachments calls store.Database.EvictAttachments with the latest report of an upstream. isCurrentLocked,
+// unless it is nil, tells under link.mutex whether that report still applies to a document.
+func (m *attachmentManager) evictAttachments(ctx context.Context, missingBytes int64, isCurrentLocked func(id string) bool) error {
 	l := m.link
 	l.mutex.Lock()
 	maps.DeleteFunc(m.eviction.replicatedSequences, l.stored.Evictable.Covers)
@@ -131,17 +167,17 @@ func (m *attachmentManager) evictAttachments(ctx context.Context, missingBytes i
 	return l.database.EvictAttachments(ctx, m.getBudget(), missingBytes, func(id string, sequence uint64) bool {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
-		return l.stored.Evictable.Covers(id, sequence) || m.eviction.replicatedSequences[id] == sequence
+		return (l.stored.Evictable.Covers(id, sequence) || m.eviction.replicatedSequences[id] == sequence) && (isCurrentLocked == nil || isCurrentLocked(id))
 	})
 }
 
-// findReplicatedState returns the digest of the document id if two hubs hold its state, and otherwise "".
-func (n *Node) findReplicatedState(handle *store.Handle, id string) string {
-	sequence, digest := readStateDigest(handle, id)
+// findReplicatedState returns the sequence and the digest of the document id if two hubs hold its state, and otherwise 0 and "".
+func (n *Node) findReplicatedState(handle *store.Handle, id string) (sequence uint64, digest string) {
+	sequence, digest = readStateDigest(handle, id)
 	if replicas := n.getReplicas(handle.Database()); replicas.IsSingleCopy || !replicas.Covers(id, sequence) || !handle.Database().HasOnDemandNodes() {
-		return ""
+		return 0, ""
 	}
-	return digest
+	return sequence, digest
 }
 
 // readStateDigest returns "" for a document that cannot be read.

@@ -396,7 +396,7 @@ func (l *link) syncOnce(ctx context.Context, onProgress func(replicate.Progress)
 			result, err = l.newClient(group, false, onProgress).RunOnce(ctx)
 			failures = append(failures, err)
 			if l.isManual() {
-				l.recordDisconnection(group)
+				l.finishManualSession(ctx, group)
 			} else if result.Peer != "" {
 				// Before the sync, both sessions would have transferred the same documents.
 				notify.Send(group.continuous.wakeups.Checks)

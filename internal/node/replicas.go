@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/replicate"
@@ -15,10 +14,7 @@ import (
 // other node may drop the document itself, on the strength of a confirmation that counted it.
 //
 // Replicas belong to the session whose acknowledgement proved them, and end with it: a server that is
-// not connected may have been restored or replaced. A manual link keeps those of its latest session for manualReportLifetime.
-
-// manualReportLifetime leaves a connected client several rounds of retries.
-const manualReportLifetime = 5 * time.Minute
+// not connected may have been restored or replaced. A manual link keeps those of its latest session while pollReport confirms them.
 
 func isFullReplica(role Role, channels []string) bool { return role == RoleHub && channels == nil }
 
@@ -33,8 +29,6 @@ type replicaTracker struct {
 	epoch uint64
 	// pending is the oldest candidate that is newer than proven. A busy hub never confirms the newest one.
 	proven, pending replicaCandidate
-	// expiry is the timer of scheduleReplicaExpiryLocked.
-	expiry *time.Timer
 }
 
 // advance returns the Replicas that hold as of m, an acknowledgement from peer. They may be lower than
@@ -90,7 +84,6 @@ func (r *uploadRecorder) recordReplicas(m *protocol.Acknowledgement) {
 	previous := r.replicas
 	r.replicas = r.tracker.advance(isFullReplica(l.node.options.Role, l.settings.Channels), r.peer, m)
 	current := r.replicas
-	r.scheduleReplicaExpiryLocked()
 	if current.Sequence >= l.stored.Replicas.Sequence {
 		l.stored.Replicas = current
 	}
@@ -106,25 +99,6 @@ func (r *uploadRecorder) recordReplicas(m *protocol.Acknowledgement) {
 	}) {
 		l.database.AnnounceReplicaLoss()
 	}
-}
-
-// scheduleReplicaExpiryLocked withdraws the Replicas of a manual link's session, manualReportLifetime after its last acknowledgement.
-func (r *uploadRecorder) scheduleReplicaExpiryLocked() {
-	l := r.link
-	if !l.isManual() || !slices.ContainsFunc(l.groups, func(group *serverGroup) bool { return group.recorder == r }) {
-		return
-	}
-	if r.tracker.expiry != nil {
-		r.tracker.expiry.Stop()
-	}
-	r.tracker.expiry = time.AfterFunc(manualReportLifetime, func() {
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		if l.lifetime.Err() == nil {
-			r.replicas = protocol.Replicas{}
-			l.followReplicasLocked()
-		}
-	})
 }
 
 // completeDeferredLocked returns m with the whole list of deferred documents, if that is known. A server sends a
@@ -145,7 +119,7 @@ func (r *uploadRecorder) completeDeferredLocked(m *protocol.Acknowledgement) *pr
 // listSessionsLocked returns the recorders of the sessions whose Replicas count.
 func (l *link) listSessionsLocked() (recorders []*uploadRecorder) {
 	for _, group := range l.groups {
-		if group.recorder != nil && (group.connected || l.isManual()) {
+		if group.recorder != nil && (group.connected || group.recorder.isPolled) {
 			recorders = append(recorders, group.recorder)
 		}
 	}

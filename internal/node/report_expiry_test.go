@@ -1,13 +1,17 @@
 package node_test
 
 import (
+	"bytes"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/portmere/coppice/internal/node"
-	"github.com/portmere/coppice/test/knownbug"
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/disktest"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -44,6 +48,63 @@ func TestReportOfAManualDepotExpires(t *testing.T) {
 }
 
 func TestReportOfAManualDepotEndsAtARestore(t *testing.T) {
-	knownbug.ExpectFailure(t, 1, "tablet has the content of photo 0: false, expected true")
 	checkEvictionBehindManualDepot(t, 0)
+}
+
+// The depot keeps its epoch, so only its report tells that the hubs have lost the photo which the tablet alone still has.
+func TestDownloadRenewsNoWithdrawnReportOfAManualTablet(t *testing.T) {
+	runWithTwoHubs(t, func(t *testing.T, f *fleet, hub1, hub2 *member) {
+		first, second := hub1.attachPhoto("first"), hub1.attachPhoto("second")
+		depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub-1"), Channels: []string{"crew"}, OnDemand: true, AttachmentBudgetBytes: 1})
+		waitUntilQuiescent()
+		require.NoError(t, depot.SetPin(databaseName, store.Pin{ID: "second"}, true))
+		tablet := f.add("tablet", node.RoleTablet, buildOnDemandLink(onDemandPhotoBytes*3/2, "depot"))
+		for range 3 {
+			waitUntilQuiescent()
+			tablet.sync()
+		}
+		require.NoError(t, tablet.fetchPhoto("first", first))
+		waitUntilQuiescent()
+		depot.requireDownloaded(false, first)
+
+		links := hub2.Links()
+		hub2.stop()
+		hub1.restartFrom(vfs.NewCrashableMem(), hub1.Links()...)
+		hub2.disk = vfs.NewCrashableMem()
+		hub2.start(links...)
+		waitUntilQuiescent()
+		require.NoError(t, tablet.fetchPhoto("second", second))
+		waitUntilQuiescent()
+		tablet.requireDownloaded(true, first)
+	})
+}
+
+func TestManualTabletEvictsForSpaceOnlyOnAConfirmedReport(t *testing.T) {
+	for _, isHubReplaced := range []bool{false, true} {
+		t.Run(fmt.Sprint("isHubReplaced=", isHubReplaced), func(t *testing.T) {
+			runWithTwoHubs(t, func(t *testing.T, f *fleet, hub1, hub2 *member) {
+				tablet := f.add("tablet", node.RoleTablet, buildOnDemandLink(0, "hub-1"))
+				disk := disktest.NewFS(tablet.disk, 64<<20)
+				tablet.reopen(disk, "")
+				info, release, err := tablet.getDatabase().PutBlob(bytes.NewReader(bytes.Repeat([]byte("p"), 16<<20)))
+				require.NoError(t, err)
+				photo := revtree.Attachment{Name: "photo", ContentType: "image/jpeg", Length: info.Length, SHA256: info.SHA256, MD5: info.MD5}
+				tablet.edit("a", "crew", photo)
+				release()
+				for range 2 {
+					waitUntilQuiescent()
+					tablet.sync()
+				}
+				if isHubReplaced {
+					hub2.stop()
+					hub1.restartFrom(vfs.NewCrashableMem())
+				}
+				disk.Fill(25 << 20)
+				if _, release, err = tablet.getDatabase().PutBlob(bytes.NewReader(bytes.Repeat([]byte("v"), 14<<20))); err == nil {
+					release()
+				}
+				tablet.requireDownloaded(isHubReplaced, photo)
+			})
+		})
+	}
 }

@@ -27,6 +27,8 @@ type uploadRecorder struct {
 
 	// replicas is what the latest acknowledgement proves. link.mutex guards it and tracker.
 	replicas protocol.Replicas
+	// isPolled tells that the session has ended, and that pollReport confirms replicas. link.mutex guards it.
+	isPolled bool
 	// longDeferred is the latest list that exceeded protocol.MaxReportedDeferred.
 	longDeferred []protocol.Deferral
 	tracker      *replicaTracker

@@ -78,18 +78,30 @@ func (d *Database) SetEvictor(evictor Evictor) {
 	}
 }
 
+// computeFileLimit returns the bytes of files that EvictAttachments leaves.
+func (d *Database) computeFileLimit(budgetBytes, missingBytes int64) (limit int64, isExceeded bool) {
+	storedBytes := d.blobIndex.fileBytes.Load()
+	limit = min(budgetBytes, storedBytes+min(budgetBytes, d.engine.store.measureSpareBytes()))
+	if missingBytes > 0 {
+		limit = storedBytes - missingBytes
+	}
+	return limit, storedBytes > max(limit, 0)
+}
+
+// NeedsEviction reports whether EvictAttachments would look for files to remove.
+func (d *Database) NeedsEviction(budgetBytes, missingBytes int64) bool {
+	_, isExceeded := d.computeFileLimit(budgetBytes, missingBytes)
+	return isExceeded
+}
+
 // EvictAttachments removes the least recently used files until they fit budgetBytes and the disk, and have
 // shrunk by missingBytes. It removes a file only if it is not pinned or in use, and every document that refers to it is replicated.
 // After an error it must be repeated.
 func (d *Database) EvictAttachments(ctx context.Context, budgetBytes, missingBytes int64, isReplicated ReplicationCheck) error {
 	s, x := d.engine.store, &d.blobIndex
-	storedBytes := x.fileBytes.Load()
-	limit := min(budgetBytes, storedBytes+min(budgetBytes, s.measureSpareBytes()))
-	if missingBytes > 0 {
-		limit = storedBytes - missingBytes
-	}
+	limit, isExceeded := d.computeFileLimit(budgetBytes, missingBytes)
 	// Until the index is complete, a file may have references that it does not list.
-	if storedBytes <= max(limit, 0) || d.isHub() || x.phase.Load() < phaseReferences {
+	if !isExceeded || d.isHub() || x.phase.Load() < phaseReferences {
 		return nil
 	}
 	defer d.lockPins()()
