@@ -95,21 +95,22 @@ func (v counterVerifier) provesDot(counter uint64, dot Dot) bool {
 	}
 }
 
+func (v counterVerifier) isImplausible(entry Dot) bool {
+	// A revision gets a second dot of one writer only from a guard, or if it returns after it was pruned.
+	const dotsPerRevision, extraDotCount = 2, 64
+	return entry.Counter >= minCheckedCounter && entry.Ordinal() > dotsPerRevision*v.maxUnchecked+extraDotCount
+}
+
 // invalidateImplausible returns versionVector, or a copy in which each counter that claims far more dots than the tree
 // has revisions is invalid. A checksum accepts one wrong counter in 32,768; the raised one proves nothing on any node that merges it.
 func (v counterVerifier) invalidateImplausible(versionVector VersionVector) VersionVector {
-	// A revision gets a second dot of one writer only from a guard, or if it returns after it was pruned.
-	const dotsPerRevision, extraDotCount = 2, 64
-	isImplausible := func(entry Dot) bool {
-		return entry.Counter >= minCheckedCounter && entry.Ordinal() > dotsPerRevision*v.maxUnchecked+extraDotCount
-	}
 	// A sum that capGeneration may have limited is no upper bound.
-	if v.maxUnchecked >= minCheckedCounter || !slices.ContainsFunc(versionVector, isImplausible) {
+	if v.maxUnchecked >= minCheckedCounter || !slices.ContainsFunc(versionVector, v.isImplausible) {
 		return versionVector
 	}
 	versionVector = slices.Clone(versionVector)
 	for index, entry := range versionVector {
-		if isImplausible(entry) {
+		if v.isImplausible(entry) {
 			versionVector[index].Counter = invalidateCounter(v.documentID, entry)
 		}
 	}

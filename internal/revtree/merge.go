@@ -194,15 +194,15 @@ func (m *merger) markSuperseded() {
 func (m *merger) decideByCoverage(dots []Dot, isLocal bool) outcome {
 	decision, hasReissuedDot := outcomeUndecided, len(dots) > 1 && slices.ContainsFunc(dots, m.isReissuedDot)
 	for _, dot := range dots {
-		counter := m.state.versionVector.Counter(dot.Writer)
-		if isLocal {
-			counter = m.getSenderCounter(dot.Writer)
-		}
 		// A node of release d3e9d77 may have put a dot that a guard replaced back beside the new one.
-		if counter < dot.Counter || hasReissuedDot && !m.isReissuedDot(dot) {
+		if hasReissuedDot && !m.isReissuedDot(dot) {
 			continue
 		}
-		switch {
+		switch counter := m.getOtherCounter(dot.Writer, isLocal); {
+		case counter < dot.Counter:
+			if m.provesAlias(dot, isLocal) {
+				decision = outcomeCovered
+			}
 		case m.result.WriterReused && dot.Writer == m.options.Writer:
 			decision = cmp.Or(decision, outcomeReissued)
 		case m.verifier.provesDot(counter, dot):
@@ -213,6 +213,14 @@ func (m *merger) decideByCoverage(dots []Dot, isLocal bool) outcome {
 		}
 	}
 	return decision
+}
+
+// getOtherCounter returns the counter of writer on the side that does not hold a leaf.
+func (m *merger) getOtherCounter(writer WriterID, isLocalLeaf bool) uint64 {
+	if isLocalLeaf {
+		return m.getSenderCounter(writer)
+	}
+	return m.state.versionVector.Counter(writer)
 }
 
 func (m *merger) getSenderCounter(writer WriterID) uint64 {

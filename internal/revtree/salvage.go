@@ -12,6 +12,8 @@ type Salvage struct {
 	Writer WriterID
 	// ChannelHistory may be incomplete.
 	ChannelHistory []string
+	// Digest is that of the whole state, or 0 if it is unknown.
+	Digest Digest
 	// LoadBody returns nil if the body of a leaf is lost.
 	LoadBody func(RevisionID) []byte
 }
@@ -29,7 +31,7 @@ func (a *Assembler) AddState(s *State) {
 // BuildSalvagedState returns a state of the leaves that have a body, or nil if there are none.
 //
 // Any stored counter may cover a lost leaf or its ancestors, which a merge would then delete from other nodes.
-// So the leaves get new dots, like revisions from a stock peer, and only the reserved entries stay.
+// So the leaves get the aliases of their dots, and only the reserved entries stay, unless Salvage.Digest proves that nothing is lost.
 func (a *Assembler) BuildSalvagedState(salvage Salvage) *State {
 	branchesByID := make(map[RevisionID]branch)
 	for _, b := range a.branches {
@@ -52,12 +54,47 @@ func (a *Assembler) BuildSalvagedState(salvage Salvage) *State {
 		}
 	}
 	branches := slices.SortedFunc(maps.Values(branchesByID), func(left, right branch) int { return left.ID.Compare(right.ID) })
-	history, dot := salvage.ChannelHistory, Dot{Writer: salvage.Writer}
-	for index := range branches {
-		dot.Counter = computeNextCounter(salvage.DocumentID, dot, counterOriginal)
-		branches[index].Dots, history = []Dot{dot}, UnionChannels(history, branches[index].Channels)
+	stored := a.joinEntries()
+	if whole := newState(slices.Clone(branches), stored, salvage.ChannelHistory); whole.Digest() == salvage.Digest {
+		return whole
 	}
-	return newState(branches, a.selectReservedEntries(history).Union(VersionVector{dot}), history)
+	history, verifier := salvage.ChannelHistory, counterVerifier{documentID: salvage.DocumentID}
+	for _, b := range branches {
+		history = UnionChannels(history, b.Channels)
+		verifier.maxUnchecked += capGeneration(b.ID)
+	}
+	dot, counters := Dot{Writer: salvage.Writer}, make(map[WriterID]uint64)
+	for index := range branches {
+		b := &branches[index]
+		if b.Dots = verifier.listAliases(b.Dots); len(b.Dots) == 0 {
+			dot.Counter = computeNextCounter(salvage.DocumentID, dot, counterOriginal)
+			b.Dots = []Dot{dot}
+		}
+		for _, issued := range b.Dots {
+			counters[issued.Writer] = issued.Counter
+		}
+	}
+	var entries VersionVector
+	for _, writer := range slices.Sorted(maps.Keys(counters)) {
+		entries = append(entries, Dot{writer, counters[writer]})
+	}
+	return newState(branches, selectReservedEntries(stored, history).Union(entries), history)
+}
+
+// listAliases returns the sorted aliases of dots, except those that would raise an alarm in a merge.
+func (v counterVerifier) listAliases(dots []Dot) (aliases VersionVector) {
+	for _, dot := range dots {
+		if classifyCounter(v.documentID, dot) != counterInvalid && !v.isImplausible(dot) {
+			aliases = aliases.Union(VersionVector{replaceDotWriter(v.documentID, dot, dot.Writer+computeAliasOffset(dot))})
+		}
+	}
+	return aliases
+}
+
+// IsCoveredBy reports whether versionVector proves every leaf that a has, so that a state with that version vector lacks none of them.
+func (a *Assembler) IsCoveredBy(documentID string, versionVector VersionVector) bool {
+	verifier := counterVerifier{documentID, minCheckedCounter}
+	return !slices.ContainsFunc(a.branches, func(b branch) bool { return !verifier.provesAny(versionVector, b.Dots) })
 }
 
 func hasKey(branchesByID map[RevisionID]branch, id RevisionID) bool {
@@ -65,9 +102,8 @@ func hasKey(branchesByID map[RevisionID]branch, id RevisionID) bool {
 	return found
 }
 
-// selectReservedEntries returns the stored entries that are no dots, such as the assignment register.
-func (a *Assembler) selectReservedEntries(channelHistory []string) VersionVector {
-	var stored VersionVector
+// joinEntries returns the highest stored counter of each writer.
+func (a *Assembler) joinEntries() (stored VersionVector) {
 	for _, entry := range a.entries {
 		if index, found := stored.findWriter(entry.Writer); found {
 			stored[index].Counter = max(stored[index].Counter, entry.Counter)
@@ -75,6 +111,11 @@ func (a *Assembler) selectReservedEntries(channelHistory []string) VersionVector
 			stored = slices.Insert(stored, index, entry.Dot)
 		}
 	}
+	return stored
+}
+
+// selectReservedEntries deletes from stored all but the entries that are no dots, such as the assignment register.
+func selectReservedEntries(stored VersionVector, channelHistory []string) VersionVector {
 	writers := stored.listWriterEntries(channelHistory)
 	return slices.DeleteFunc(stored, func(entry Dot) bool { return writers.Counter(entry.Writer) > 0 || entry.Counter == 0 })
 }

@@ -81,6 +81,10 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 		c.state.RecordFailedSketch(!batch.FromUpstream)
 		return err
 	}
+	isSalvaged, err := t.salvageLeaves(c, transfer.VersionVector())
+	if err != nil {
+		return err
+	}
 	if h, err = h.limitAttestations(c, transfer); err != nil {
 		return err
 	}
@@ -139,7 +143,7 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 		c.isModified, c.refetch.action = true, refetchEndDispute
 	}
 	// An upstream that sends a state contradicts the removal that hid c.
-	merged.Changed = merged.Changed || c.isHidden && batch.FromUpstream
+	merged.Changed = merged.Changed || isSalvaged || c.isHidden && batch.FromUpstream
 	admitter.writeMissingMarkers(!batch.FromUpstream || t.database.isHub())
 	t.noteResult(c, merged)
 	if merged.Changed {

@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -65,7 +64,7 @@ func (l *wideSalvager) salvageDocument(id string, parts kv.Range) error {
 		return nil
 	}
 	history := revtree.UnionChannels(latest.Channels.GetHistory(), kept.Channels.GetHistory())
-	state, err := l.assembleReadableState(id, parts, &kept, history)
+	state, err := l.assembleReadableState(id, &kept, history, latest.Digest)
 	if err != nil || state == nil {
 		return err
 	}
@@ -89,18 +88,10 @@ func (l *wideSalvager) findLatestHeader(id string) (layout.Header, error) {
 }
 
 // assembleReadableState joins the readable parts with the earlier state that kept names. It returns nil if no part is a whole leaf.
-func (l *wideSalvager) assembleReadableState(id string, parts kv.Range, kept *layout.Header, history []string) (state *revtree.State, err error) {
+func (l *wideSalvager) assembleReadableState(id string, kept *layout.Header, history []string, digest revtree.Digest) (state *revtree.State, err error) {
 	err = l.database.read(func(r *reader) error {
-		var assembler revtree.Assembler
-		if err := r.scan(parts, func(key, value []byte) error {
-			// A part that does not decode is lost.
-			if suffix := key[len(parts.Lower):]; len(suffix) == 9 && suffix[0] == partVersionVector {
-				_ = assembler.AddVersionVectorEntry(revtree.WriterID(binary.BigEndian.Uint64(suffix[1:])), value)
-			} else if content, err := layout.VerifyChecksum(value); err == nil && bytes.HasPrefix(suffix, []byte{partLeaf}) {
-				_ = assembler.AddLeaf(content)
-			}
-			return nil
-		}); err != nil {
+		assembler, err := r.collectReadableParts(id)
+		if err != nil {
 			return err
 		}
 		if kept.IsHeld() {
@@ -110,22 +101,10 @@ func (l *wideSalvager) assembleReadableState(id string, parts kv.Range, kept *la
 			}
 			assembler.AddState(earlier)
 		}
-		var readError error
-		hasPart := false
-		salvaged := assembler.BuildSalvagedState(revtree.Salvage{
-			DocumentID: id, Writer: revtree.WriterID(l.store.generateID()), ChannelHistory: history,
-			LoadBody: func(revision revtree.RevisionID) []byte {
-				body, err := r.readWideBody(id, revision)
-				if !errors.Is(err, ErrCorruption) {
-					readError, hasPart = errors.Join(readError, err), true
-				}
-				return bytes.Clone(body)
-			},
+		state, err = r.buildSalvagedState(assembler, revtree.Salvage{
+			DocumentID: id, Writer: revtree.WriterID(l.store.generateID()), ChannelHistory: history, Digest: digest,
 		})
-		if hasPart {
-			state = salvaged
-		}
-		return readError
+		return err
 	})
 	return state, err
 }

@@ -20,9 +20,16 @@ func hasRetentionExpired(retainedAt int64) bool {
 
 // applyRemoval follows residency.Location.ApplyRemoval. origin is the sender's epoch.
 func (t *transaction) applyRemoval(c *change, removal *Removal, origin uint64, result *MergeResult) error {
-	switch {
-	case removal.IsDiscarded:
+	if removal.IsDiscarded {
 		return t.applyDiscard(c, removal.VersionVector, result)
+	}
+	switch isSalvaged, err := t.salvageLeaves(c, removal.VersionVector); {
+	case err != nil:
+		return err
+	case isSalvaged: // The marker stays pending, so the upstream answers again once it has the leaves.
+		result.Changed = true
+		t.noteOwnEdit(c, revtree.Result{Changed: true})
+		return nil
 	case *t.database.subscription.Load() == nil:
 		return nil
 	case c.state.LeafCount() == 0:

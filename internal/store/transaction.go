@@ -40,7 +40,7 @@ type change struct {
 	previous, next layout.Header
 	// isRepeated is set if the transaction was given the id more than once.
 	isRepeated bool
-	// loadError is set if the stored record is corrupt. state is then empty.
+	// loadError is set if the stored record is corrupt. state is then empty, until salvageLeaves.
 	loadError error
 	// state is nil until transaction.load. It is empty for an absent document and for an eviction marker.
 	state *revtree.State

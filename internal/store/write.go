@@ -57,12 +57,21 @@ func (h *Handle) applyEditsInOrder(edits []Edit, order []int, results []WriteRes
 				if loadError = t.loadForEdit(c, edit); loadError != nil {
 					return nil
 				}
+				isSalvaged := false
+				if edit.Path != nil {
+					if isSalvaged, loadError = t.salvageLeaves(c, nil); loadError != nil {
+						return nil
+					}
+				}
 				switch err = t.checkLocalIndexEdit(c, edit); {
 				case err != nil:
 				case edit.Routing != nil && edit.Path != nil && h.trustsLeaves():
 					result.Revision, err = h.applyImportedEdit(t, c, edit)
 				default:
 					result.Revision, err = h.applyRoutedEdit(t, c, edit, startSequence)
+				}
+				if isSalvaged && err == nil {
+					t.noteOwnEdit(c, revtree.Result{Changed: true})
 				}
 				return err
 			}
