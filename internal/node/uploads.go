@@ -14,7 +14,7 @@ import (
 // uploadRecorder enters the events of one session with an upstream or peer into the link's ledger.
 type uploadRecorder struct {
 	link *link
-	// peer and epoch are the server's, from recordHello on.
+	// peer and epoch are the server's, from recordHello on. Other sessions read them under link.mutex.
 	peer  *protocol.Hello
 	epoch uint64
 	// continuous is set in a one-shot session beside a continuous one.
@@ -55,8 +55,8 @@ func (r *uploadRecorder) update(change func(*storedStatus)) {
 // runs under the same lock, because another session may discard the record of a disconnected server.
 func (r *uploadRecorder) recordHello(serverURL string, peer *protocol.Hello, markConnected func()) {
 	l := r.link
-	r.peer, r.epoch = peer, peer.GetCurrentEpochID()
 	l.updateProgress(func() {
+		r.peer, r.epoch = peer, peer.GetCurrentEpochID()
 		l.stored.Ledger = l.stored.Ledger.AddHello(serverURL, peer.Epochs, l.describeServersLocked()).SetHub(r.epoch, peer.Role == string(RoleHub))
 		if !(peer.Capabilities &^ l.node.options.Tuning.DisabledCapabilities).Has(protocol.CapabilityNotices) {
 			l.stored.Ledger = l.stored.Ledger.AddRelayedRefusals(r.epoch, uploads.Refusals{})
