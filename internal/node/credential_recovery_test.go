@@ -10,6 +10,7 @@ import (
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/httpapi"
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/bubbletest"
@@ -21,6 +22,8 @@ type authenticatingServer struct {
 	*auth.Authenticator
 	t       *testing.T
 	handler http.Handler
+	// catchUpTimeout bounds a catch-up under credentialReadDelay.
+	catchUpTimeout time.Duration
 }
 
 func (m *member) startAuthentication() authenticatingServer {
@@ -28,7 +31,11 @@ func (m *member) startAuthentication() authenticatingServer {
 	authenticator, err := auth.New(auth.Options{Store: m.Store(), Role: auth.Role(m.role)})
 	require.NoError(t, err)
 	t.Cleanup(authenticator.Close)
-	return authenticatingServer{authenticator, t, httpapi.New(httpapi.Options{Node: m.Node, Authenticator: authenticator})}
+	catchUpTimeout := 3 * time.Minute
+	if m.fleet.credentialReadDelay.Load() > 0 && !m.fleet.tuning.DisabledCapabilities.Has(protocol.CapabilitySendTimes) {
+		catchUpTimeout = 4 * time.Minute // The delay is per read, so a SendTime of 20 bytes costs as much as a page.
+	}
+	return authenticatingServer{authenticator, t, httpapi.New(httpapi.Options{Node: m.Node, Authenticator: authenticator}), catchUpTimeout}
 }
 
 func (s authenticatingServer) issueToken(name string, role auth.Role) string {
@@ -65,24 +72,27 @@ func (s authenticatingServer) requireRefusals(token string, duration time.Durati
 
 func (s authenticatingServer) requireRefusalsUntilCaughtUp(token string) {
 	s.t.Helper()
-	if status := s.requireRefusals(token, 3*time.Minute); status != http.StatusUnauthorized {
+	if status := s.requireRefusals(token, s.catchUpTimeout); status != http.StatusUnauthorized {
 		s.t.Fatalf("status %d after the catch-up, expected 401", status)
 	}
 }
 
-// runRevocationTest runs test for each role of the recovering server and of the token named "stolen".
+// runRevocationTest runs test for each role of the recovering server and of the token named "stolen",
+// with and without send times.
 func runRevocationTest(t *testing.T, test func(f *fleet, hub *member, issuer authenticatingServer, serverRole node.Role, token string)) {
 	for _, serverRole := range []node.Role{node.RoleHub, node.RoleDepot} {
 		for _, tokenRole := range []auth.Role{auth.RoleTablet, auth.RoleHub} {
-			t.Run(fmt.Sprintf("server=%s,token=%s", serverRole, tokenRole), func(t *testing.T) {
-				bubbletest.Run(t, func(t *testing.T) {
-					f := newFleet(t)
-					f.tuning = replicate.Tuning{PageOffers: 5}
-					hub := f.add("hub", node.RoleHub, node.Link{})
-					issuer := hub.startAuthentication()
-					test(f, hub, issuer, serverRole, issuer.issueToken("stolen", tokenRole))
+			for _, disabled := range []protocol.Capabilities{0, protocol.CapabilitySendTimes} {
+				t.Run(fmt.Sprintf("server=%s,token=%s,sendTimes=%t", serverRole, tokenRole, disabled == 0), func(t *testing.T) {
+					bubbletest.Run(t, func(t *testing.T) {
+						f := newFleet(t)
+						f.tuning = replicate.Tuning{PageOffers: 5, DisabledCapabilities: disabled}
+						hub := f.add("hub", node.RoleHub, node.Link{})
+						issuer := hub.startAuthentication()
+						test(f, hub, issuer, serverRole, issuer.issueToken("stolen", tokenRole))
+					})
 				})
-			})
+			}
 		}
 	}
 }
