@@ -1,0 +1,13 @@
+# Bug 188: a stalled deletion blocked every write without a timeout
+
+**Found by** the third tester of the operator's tools. The fix of [bug 181](bug-181-stalled-deletion.md) caused it.
+
+**Symptom.** With one `unlink` that did not return, a depot's writes hung after 30 MB. `/_up` stayed 200, and no client failed over.
+
+**Cause.** A flush waited for deletions without a limit.
+
+**Fix.** A deletion that blocks a flush for 20 s fails the engine, as every other stalled operation does. One that blocks nothing may take any time.
+
+**Test.** `TestDeletionThatBlocksWritesFailsTheEngine`.
+
+**Cost.** None. No attempt failed.
