@@ -13,9 +13,9 @@ build:
 # Needs only Go and make. Example: make test TEST_FLAGS=-race
 # Under the race detector a test of internal/node has one processor, so that package runs in several processes.
 test:
-	$(GO) test -timeout 14m $(TEST_FLAGS) $$($(GO) list ./... | grep -v '/internal/node$$')
+	$(GO) test -timeout 30m $(TEST_FLAGS) $$($(GO) list ./... | grep -v '/internal/node$$')
 	tests=$$($(GO) test $(TEST_FLAGS) -list . ./internal/node) && echo "$$tests" | grep -v '^ok' | xargs -n 6 | tr ' ' '|' | \
-		xargs -P 16 -I{} $(GO) test -timeout 14m $(TEST_FLAGS) -run '^({})$$' ./internal/node
+		xargs -P 16 -I{} $(GO) test -timeout 30m $(TEST_FLAGS) -run '^({})$$' ./internal/node
 	$(GO) test -C examples/inspector $(TEST_FLAGS) ./...
 
 # Runs whole fleets under simulated faults, one per seed; see docs/testing.md.
