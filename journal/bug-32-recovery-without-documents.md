@@ -7,8 +7,8 @@ channel. The node denied its own write, or accepted one on a superseded revision
 answered.
 
 **Fix.** Before a recovery ends, the settings store the deferred documents that are absent or may be out of date, by source. They answer 503, also for
-a write, until that source no longer defers them or the operator overrides. A partial upstream ends a recovery only once every upstream has answered,
-or if the other channels are not granted.
+a write, until that source no longer defers them or the operator overrides. A partial upstream ends a recovery only if the other channels are not granted
+([bug 189](bug-189-ungranted-channel-ends-recovery.md)).
 
 **Attempts.** Staying in the recovery would let one lost photo stop a whole depot.
 
@@ -18,5 +18,4 @@ readiness machine.
 **Cost.** Availability. While such a document is missing, a server and a tablet that lost data refuse listings, queries and the normal `_changes`
 feed. A new node whose reachable upstreams lack a channel waits for the others.
 
-**Left.** A tablet with an empty disk counts as new, and completes from such a server. If every upstream has answered without a channel, the
-node serves what it holds of it.
+**Left.** A tablet with an empty disk counts as new, and completes from such a server.

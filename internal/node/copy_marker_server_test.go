@@ -88,8 +88,11 @@ func TestCopiedServerEndsNoRecovery(t *testing.T) {
 		})
 		require.NoError(t, err)
 		t.Cleanup(func() { require.NoError(t, tablet.Close()) })
-		_, err = tablet.Sync(t.Context(), "orders", nil)
-		require.NoError(t, err)
+		if _, err = tablet.Sync(t.Context(), "orders", nil); directory == copied {
+			require.ErrorIs(t, err, ErrIncomplete)
+		} else {
+			require.NoError(t, err)
+		}
 		database, err := tablet.store.Database("orders")
 		require.NoError(t, err)
 		handle, err := tablet.OpenClientHandle(database, store.FullAccess)

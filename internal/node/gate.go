@@ -49,7 +49,7 @@ func (n *Node) startGate(lifetime context.Context, database *store.Database, l *
 	// A marker that cannot be read counts as set, which lasts until the next catch-up.
 	emptyMarker, emptyError := database.GetMetadata(emptyKey)
 	config.Name, config.Role, config.HoldsCredentials = n.options.Name, n.options.Role, database.Name() == authDatabase
-	config.IsNew, config.IsEmpty, config.IsRecovering = database.DurableSequence() == 0, emptyMarker != nil || emptyError != nil, database.NeedsRecovery()
+	config.IsNew, config.IsEmpty, config.IsRecovering = isNewDatabase(database), emptyMarker != nil || emptyError != nil, database.NeedsRecovery()
 	if config.HoldsCredentials && l != nil {
 		blockReason, err := database.GetMetadata(blockKey)
 		if config.BlockReason = string(blockReason); err != nil {
@@ -74,6 +74,11 @@ func (n *Node) startGate(lifetime context.Context, database *store.Database, l *
 	n.gates.putGate(g)
 	g.reportEvent(readiness.Started{})
 	return g
+}
+
+// isNewDatabase excludes the restored backup of an empty database, which may have stored documents afterwards.
+func isNewDatabase(database *store.Database) bool {
+	return database.DurableSequence() == 0 && !database.NeedsRecovery()
 }
 
 // lacksCredentials tells whether authDatabase is absent or counts as empty. That of a hub that

@@ -65,7 +65,7 @@ func (l *link) loadStatus(database *store.Database) error {
 	// The ID must be durable before a peer sees it.
 	l.stored.ReplicaID = database.CurrentEpoch().ID
 	entries := []store.MetadataEntry{store.EncodeMetadata(statusKey, l.stored)}
-	if database.DurableSequence() == 0 {
+	if isNewDatabase(database) {
 		entries = append(entries, store.EncodeMetadata(emptyKey, true))
 	}
 	return database.PutMetadata(entries...)

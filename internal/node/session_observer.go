@@ -90,6 +90,9 @@ func (l *link) observeSessions(client *replicate.Client, group *serverGroup, url
 		}
 		return options, err
 	}
+	if l.node.options.Role != RoleHub {
+		client.CheckRecovery = l.checkRecovery
+	}
 	if o.isAdditional {
 		return
 	}
@@ -100,6 +103,14 @@ func (l *link) observeSessions(client *replicate.Client, group *serverGroup, url
 	client.OnRoundEnd = func(isPartial bool) {
 		l.gate.reportEvent(readiness.RoundEnded{Source: o.source, IsPartial: isPartial, IsExhausted: o.isExhausted()})
 	}
+}
+
+// checkRecovery returns an error while the database awaits a complete server.
+func (l *link) checkRecovery() error {
+	if verdict := l.gate.verdict.Load(); verdict.Documents != readiness.ServeAll {
+		return fmt.Errorf("%w: database %q %s", replicate.ErrIncomplete, l.settings.Database, verdict.Reason)
+	}
+	return nil
 }
 
 func (o *sessionObserver) observeHello(peer *protocol.Hello) error {
@@ -185,9 +196,7 @@ func (o *sessionObserver) observeProgress(progress replicate.Progress) {
 	if err := l.completeBackfill(); err != nil {
 		l.node.logger.Warn("cannot store the end of the backfill", "database", l.settings.Database, "error", err)
 	}
-	if len(progress.MissingChannels) == 0 {
-		l.gate.reportEvent(session.delivery)
-	}
+	l.gate.reportEvent(session.delivery)
 }
 
 // describeUnappliedRecords returns "" if none of totalCount records, of which listed are some, may withdraw access.

@@ -92,7 +92,7 @@ func (n *Node) SyncStatus(name string) (SyncStatus, error) {
 		status.Attachments, err = l.attachments.getStatus()
 	}
 	status.CaughtUp = status.CaughtUp && (status.Attachments == nil || status.Attachments.PendingCount == 0)
-	status.CaughtUp = status.CaughtUp && err == nil && status.PendingEdits == 0 && !hasNewGrant
+	status.CaughtUp = status.CaughtUp && err == nil && status.PendingEdits == 0 && !hasNewGrant && status.NotReady == ""
 	status.Percent = status.Progress.Percent()
 	if !status.CaughtUp {
 		status.Percent = min(status.Percent, 99)

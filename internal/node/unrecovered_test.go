@@ -11,7 +11,6 @@ import (
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/bubbletest"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -130,27 +129,62 @@ func TestOldDiskIsDetectedWithAFullEpochLog(t *testing.T) {
 	})
 }
 
+// restoreBehindIncompleteDepot restores a depot and a tablet with link. Both lack "order", which the hub holds.
+func restoreBehindIncompleteDepot(f *fleet, link node.Link) (depot, tablet *member) {
+	t := f.t
+	f.add("hub", node.RoleHub, node.Link{})
+	depot = f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub"), Manual: true})
+	tablet = f.add("tablet", node.RoleTablet, link)
+	depotDisk := depot.backUpToDisk()
+	tablet.edit("first", "crew")
+	_, _ = tablet.Sync(t.Context(), databaseName, nil) // fails if a channel is not granted
+	tabletDisk := tablet.backUpToDisk()
+	tablet.edit("order", "crew", tablet.storeAttachment([]byte("pixels")))
+	_, _ = tablet.Sync(t.Context(), databaseName, nil)
+	depot.sync()
+
+	tablet.stop()
+	depot.restartFrom(depotDisk)
+	depot.SetAttachmentsPaused(true)
+	_, err := depot.Sync(t.Context(), databaseName, nil)
+	require.ErrorIs(t, err, node.ErrIncomplete)
+	require.NoError(t, depot.OverrideRecovery(auth.DatabaseName))
+	tablet.restartFrom(tabletDisk)
+	return depot, tablet
+}
+
+func TestOneShotRecoveryPassesAnIncompleteServer(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
+		_, tablet := restoreBehindIncompleteDepot(newFleet(t), node.Link{Upstreams: buildURLs("depot", "hub"), Channels: []string{"crew"}, Manual: true})
+		tablet.sync()
+		require.NoError(t, tablet.readAsClient("order"))
+	})
+}
+
+func TestIncompleteServerEndsNoRecoveryIfAChannelIsNotGranted(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
+		f := newFleet(t)
+		f.grants["token"] = store.Access{Name: "tablet", Tier: store.TierDevice, Read: []string{"crew"}, Write: []string{"crew"}}
+		depot, tablet := restoreBehindIncompleteDepot(f, node.Link{Upstreams: buildURLs("depot"), Channels: []string{"crew", "other"}, Token: "token"})
+		waitUntilQuiescent()
+		require.ErrorIs(t, tablet.readAsClient("order"), node.ErrNotReady)
+		depot.SetAttachmentsPaused(false)
+		depot.sync()
+		waitUntilQuiescent()
+		require.NoError(t, tablet.readAsClient("order"))
+		require.NoError(t, tablet.CheckReady(databaseName))
+	})
+}
+
 func TestServerWithUnrecoveredDocumentsEndsNoRecovery(t *testing.T) {
 	bubbletest.Run(t, func(t *testing.T) {
 		f := newFleet(t)
-		f.add("hub", node.RoleHub, node.Link{})
-		depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub"), Manual: true})
-		tablet := f.addTablet("tablet", "crew", "depot")
-		depotDisk := depot.backUpToDisk()
-		tablet.edit("first", "crew")
-		tablet.sync()
-		tabletDisk := tablet.backUpToDisk()
-		tablet.edit("order", "crew", tablet.storeAttachment([]byte("pixels")))
-		tablet.sync()
-		depot.sync()
-
-		depot.restartFrom(depotDisk)
-		tablet.restartFrom(tabletDisk)
-		depot.SetAttachmentsPaused(true)
-		_, err := depot.Sync(t.Context(), databaseName, nil)
+		depot, tablet := restoreBehindIncompleteDepot(f, node.Link{Upstreams: buildURLs("depot"), Channels: []string{"crew"}, Manual: true})
+		_, err := tablet.Sync(t.Context(), databaseName, nil)
 		require.ErrorIs(t, err, node.ErrIncomplete)
-		require.NoError(t, depot.OverrideRecovery(auth.DatabaseName))
-		tablet.sync()
+		if status := tablet.getStatus(); status.CaughtUp {
+			t.Errorf("status %+v, expected caught_up to be false", status)
+		}
 		require.ErrorIs(t, tablet.readAsClient("order"), node.ErrNotReady)
 		newTablet := f.addTablet("new", "crew", "depot")
 		newTablet.sync()
@@ -165,7 +199,6 @@ func TestServerWithUnrecoveredDocumentsEndsNoRecovery(t *testing.T) {
 }
 
 func TestOnlyUpstreamWithoutAChannelEndsNoRecovery(t *testing.T) {
-	knownbug.ExpectFailure(t, 32, "document not found, expected node is not ready")
 	bubbletest.Run(t, func(t *testing.T) {
 		f := newFleet(t)
 		f.add("hub", node.RoleHub, node.Link{})
@@ -177,8 +210,6 @@ func TestOnlyUpstreamWithoutAChannelEndsNoRecovery(t *testing.T) {
 		waitUntilQuiescent()
 		tablet.restartFrom(disk)
 		waitUntilQuiescent()
-		if err := tablet.readAsClient("order"); err != nil {
-			require.ErrorIs(t, err, node.ErrNotReady)
-		}
+		require.ErrorIs(t, tablet.readAsClient("order"), node.ErrNotReady)
 	})
 }

@@ -50,6 +50,8 @@ type Client struct {
 	// OnRoundEnd, if set, reports that every server was tried and none was complete. It tells
 	// whether one of them delivered the channels that it holds.
 	OnRoundEnd func(partial bool)
+	// CheckRecovery, if set, follows each successful session of RunOnce. After an error the next server is tried.
+	CheckRecovery func() error
 
 	Wakeups Wakeups
 

@@ -46,7 +46,7 @@ func (c *Client) RunOnce(ctx context.Context) (Result, error) {
 			switch {
 			case ctx.Err() != nil:
 				return total, context.Cause(ctx)
-			case (err == nil || result.hasOnlyLaterChanges()) && !result.needsOtherServer():
+			case (err == nil || result.hasOnlyLaterChanges()) && !result.needsOtherServer() && c.checkRecovery() == nil:
 				return total, checkComplete(total)
 			case err == nil:
 				partial = new(total)
@@ -65,7 +65,7 @@ func (c *Client) RunOnce(ctx context.Context) (Result, error) {
 			failedRounds = 0
 		}
 		if partial != nil && !progressed {
-			return *partial, errors.Join(append(failures, checkComplete(*partial))...)
+			return *partial, errors.Join(append(failures, cmp.Or(checkComplete(*partial), c.checkRecovery()))...)
 		}
 		if !retryable || failedRounds >= maxFailedRounds || c.isEveryServerDeferred(maxAwaitedDeferral) {
 			return total, errors.Join(failures...)
@@ -198,6 +198,13 @@ func (c *Client) runUntilIncomplete(ctx context.Context, dial dialResult, option
 		ctx = limited
 	}
 	return c.runSession(ctx, dial, options)
+}
+
+func (c *Client) checkRecovery() error {
+	if c.CheckRecovery == nil {
+		return nil
+	}
+	return c.CheckRecovery()
 }
 
 func (c *Client) reportRoundEnd(partial bool) {

@@ -243,6 +243,7 @@ func (e Answered) apply(m *Machine) {
 
 func (e Delivered) apply(m *Machine) {
 	s := m.sources[e.Source]
+	s.hasAnswered = true
 	s.contact, s.round, s.isFollowing = contactDelivered, round{sawSession: true}, s.isFollowing || e.IsContinuous
 	m.isOverridden = m.isOverridden && e.Unapplied != "" && e.Unapplied == s.unapplied
 	s.unapplied = e.Unapplied
@@ -301,10 +302,13 @@ func (e RoundEnded) apply(m *Machine) {
 	}
 	switch {
 	case (wasInterrupted || ended.sawUnready) && m.phase == phaseChecking && !m.expiredTimers[timer]:
-	// No server has offered the other channels. One that is unreachable may hold what a recovery lacks.
-	case e.IsPartial && !s.hasAnswered && !ended.sawSession && (e.IsExhausted || m.phase != phaseRecovering && !m.isCopy):
+	// No server has offered the other channels. That ends no recovery, but a new database has lost nothing of them.
+	case e.IsPartial && !s.hasAnswered && !ended.sawSession && !m.isCopy && (m.phase != phaseRecovering || e.IsExhausted && m.isEmpty):
 		s.contact, s.isComplete = contactDelivered, true
 	default:
+		if e.IsPartial && e.IsExhausted && !s.hasAnswered {
+			s.failureReason = "no server holds every channel of the link"
+		}
 		s.markUnreachable()
 	}
 }

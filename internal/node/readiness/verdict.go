@@ -141,7 +141,9 @@ func (m *Machine) explainWait() string {
 			causes = append(causes, s.failureReason)
 		}
 	}
-	if awaited := m.computeCoverage().Awaited; m.hasSource((*source).isIncomplete) {
+	if awaited := m.computeCoverage().Awaited; m.config.Role == RoleTablet && m.hasSource((*source).isIncomplete) {
+		causes = append(causes, "every server that answers may lack documents")
+	} else if m.hasSource((*source).isIncomplete) {
 		awaited = slices.DeleteFunc(awaited, func(name string) bool { return name == m.config.Name })
 		causes = append(causes, "no hub that answers is complete, so every hub must answer, including the peers of "+
 			cmp.Or(strings.Join(awaited, ", "), m.config.Name))
