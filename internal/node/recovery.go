@@ -89,11 +89,25 @@ func (n *Node) CheckUp() error {
 // WatchReadiness returns a channel that is closed when the readiness of any database may have changed.
 func (n *Node) WatchReadiness() <-chan struct{} { return n.gates.watchChange() }
 
-// WaitUntilReady blocks until CheckReady returns nil.
+// checkListings extends CheckReady to a database that refuses listings because of unrecovered documents.
+func (n *Node) checkListings(name string) error {
+	if err := n.CheckReady(name); err != nil {
+		return err
+	}
+	// A database that is not open refuses listings with another error.
+	if database, err := n.store.Database(name); err == nil {
+		if policy := n.buildUnrecoveredPolicy(database); policy.RefusesListings {
+			return policy.Cause
+		}
+	}
+	return nil
+}
+
+// WaitUntilReady blocks while the listings of database fail with ErrNotReady.
 func (n *Node) WaitUntilReady(ctx context.Context, database string) error {
 	for {
 		changed := n.WatchReadiness()
-		err := n.CheckReady(database)
+		err := n.checkListings(database)
 		if err == nil {
 			return nil
 		}
@@ -135,5 +149,6 @@ func (n *Node) clearRecovery(name string) error {
 	for _, source := range sources {
 		err = errors.Join(err, database.RetainUnrecovered(source, nil))
 	}
+	defer n.gates.announceChange()
 	return errors.Join(err, database.MarkRecovered())
 }

@@ -69,5 +69,6 @@ func (n *Node) buildUnrecoveredPolicy(database *store.Database) store.StaleReadP
 		Cause: fmt.Errorf("%w: database %q has caught up except for documents that its status lists as set aside", ErrNotReady, database.Name()),
 		// A new tablet must work although an attachment is paused or does not fit.
 		RefusesListings: hasLostState || n.options.Role != RoleTablet,
+		AllowsCreation:  n.options.Role == RoleTablet,
 	}
 }

@@ -2,8 +2,10 @@ package node_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -60,14 +62,17 @@ func TestDeferredDocumentsStayRefusedAfterARecovery(t *testing.T) {
 				handle, err := tablet.OpenClientHandle(tablet.getDatabase(), store.FullAccess)
 				require.NoError(t, err)
 				require.ErrorIs(t, handle.CheckListing(), node.ErrNotReady)
-				results, err := handle.Write([]store.Edit{{ID: "old", Parent: oldRevision, Body: []byte("{}")}, {ID: absentID, Body: []byte("{}")}})
+				results, err := handle.Write([]store.Edit{{ID: "old", Parent: oldRevision, Body: []byte("{}")}})
 				require.NoError(t, err)
 				require.ErrorIs(t, results[0].Err, node.ErrNotReady)
-				require.ErrorIs(t, results[1].Err, node.ErrNotReady)
+				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+				require.ErrorIs(t, tablet.WaitUntilReady(ctx, databaseName), node.ErrNotReady)
+				cancel()
 				tablet.restartFrom(tablet.disk)
 			}
 
 			tablet.sync()
+			require.NoError(t, tablet.WaitUntilReady(t.Context(), databaseName))
 			require.NoError(t, tablet.readAsClient("old"))
 			require.NoError(t, tablet.readAsClient(absentID))
 			if reason := tablet.getStatus().NotReady; reason != "" {
@@ -75,6 +80,47 @@ func TestDeferredDocumentsStayRefusedAfterARecovery(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOnlyATabletCreatesAnUnrecoveredDocument(t *testing.T) {
+	for role, expected := range map[node.Role]error{node.RoleTablet: nil, node.RoleDepot: node.ErrNotReady} {
+		bubbletest.Run(t, func(t *testing.T) {
+			f := newFleet(t)
+			hub := f.add("hub", node.RoleHub, node.Link{})
+			hub.edit("order", "crew", hub.storeAttachment([]byte("pixels")))
+			m := f.add("new", role, node.Link{Upstreams: buildURLs("hub"), Manual: true})
+			m.SetAttachmentsPaused(true)
+			_, err := m.Sync(t.Context(), databaseName, nil)
+			require.ErrorIs(t, err, node.ErrIncomplete)
+			require.ErrorIs(t, m.readAsClient("order"), node.ErrNotReady)
+			handle, err := m.OpenClientHandle(m.getDatabase(), store.FullAccess)
+			require.NoError(t, err)
+			results, err := handle.Write([]store.Edit{{ID: "order", Body: []byte("{}")}})
+			require.NoError(t, err)
+			require.ErrorIs(t, results[0].Err, expected)
+			require.ErrorIs(t, m.readAsClient("order"), expected)
+		})
+	}
+}
+
+func TestTabletServesAnUnrecoveredDocumentOnceItHasArrived(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
+		f := newFleet(t)
+		hub, tablet := f.add("hub", node.RoleHub, node.Link{}), f.addTablet("tablet", "crew", "hub")
+		hub.edit("a-small", "crew", hub.storeAttachment([]byte("pixels")))
+		hub.edit("b-large", "crew", hub.storeAttachment(make([]byte, 1<<20)))
+		tablet.SetAttachmentsPaused(true)
+		_, err := tablet.Sync(t.Context(), databaseName, nil)
+		require.ErrorIs(t, err, node.ErrIncomplete)
+		tablet.SetAttachmentsPaused(false)
+		f.readDelay.Store(int64(time.Second))
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+		defer cancel()
+		_, err = tablet.Sync(ctx, databaseName, nil)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		require.NoError(t, tablet.readAsClient("a-small"))
+		require.ErrorIs(t, tablet.readAsClient("b-large"), node.ErrNotReady)
+	})
 }
 
 func TestPartialUpstreamEndsNoRecoveryWhileAnotherIsUnreachable(t *testing.T) {

@@ -8,13 +8,15 @@ import (
 
 // A StaleReadPolicy makes a Handle of an incomplete database refuse each answer that the missing data could
 // change. It always covers the documents for which MayBeDamaged holds, until they are written or
-// received again. A document that the database does not hold can be created, unless it is unrecovered; see AddUnrecovered.
+// received again. A document that the database does not hold can be created; see AllowsCreation for the exception.
 type StaleReadPolicy struct {
 	// Cause is wrapped by every refusal.
 	Cause error
 	// RefusesAbsence covers every document that the database does not hold.
 	RefusesAbsence  bool
 	RefusesListings bool
+	// AllowsCreation lets an unrecovered document be created, and then serves it; see AddUnrecovered.
+	AllowsCreation bool
 
 	isCreating bool
 }
@@ -43,13 +45,14 @@ func (h *Handle) CheckListing() error {
 	return nil
 }
 
-func (h *Handle) isUnrecovered(id string) bool {
-	return h.staleReadPolicy != nil && h.database.settings.Load().Unrecovered.contains(id)
+func (h *Handle) isUnrecovered(id string, sequence uint64) bool {
+	set := h.database.settings.Load().Unrecovered
+	return h.staleReadPolicy != nil && set.contains(id) && (!h.staleReadPolicy.AllowsCreation || sequence <= set.Sequence)
 }
 
 // checkCurrent decides on the state of id that was stored at sequence, which is 0 if there is none.
 func (h *Handle) checkCurrent(id string, sequence uint64) error {
-	if h.isUnrecovered(id) || h.staleReadPolicy != nil && h.database.MayBeDamaged(id) && sequence <= h.database.RecoverySequence() {
+	if h.isUnrecovered(id, sequence) || h.staleReadPolicy != nil && h.database.MayBeDamaged(id) && sequence <= h.database.RecoverySequence() {
 		return fmt.Errorf("document %q may be out of date or missing here: %w", id, h.staleReadPolicy.Cause)
 	}
 	return nil
@@ -66,7 +69,7 @@ func (h *Handle) checkStaleRead(id string, stored *layout.Header) error {
 }
 
 func (h *Handle) checkStaleEdit(c *change, edit *Edit) error {
-	if h.staleReadPolicy == nil || !c.previous.IsVisible() && (edit.Parent.IsZero() && !h.isUnrecovered(c.id) || edit.Path != nil) {
+	if h.staleReadPolicy == nil || !c.previous.IsVisible() && (edit.Parent.IsZero() && (h.staleReadPolicy.AllowsCreation || !h.isUnrecovered(c.id, 0)) || edit.Path != nil) {
 		return nil
 	}
 	return h.checkStaleRead(c.id, &c.previous)

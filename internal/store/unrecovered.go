@@ -16,6 +16,8 @@ type unrecoveredSet struct {
 	BySource map[int]*damageScope `json:"by_source"`
 	// HasLostState tells that the database is known to have had a later state of some of them.
 	HasLostState bool `json:"has_lost_state,omitzero"`
+	// Sequence is the highest at which one of them was stored when it was added.
+	Sequence uint64 `json:"sequence,omitzero"`
 }
 
 func (s *unrecoveredSet) contains(id string) bool {
@@ -33,7 +35,7 @@ func (s *unrecoveredSet) contains(id string) bool {
 func (s *unrecoveredSet) replaceSource(source int, hashes []uint64) *unrecoveredSet {
 	next := &unrecoveredSet{BySource: map[int]*damageScope{source: {hashes}}}
 	if s != nil {
-		next.HasLostState = s.HasLostState
+		next.HasLostState, next.Sequence = s.HasLostState, s.Sequence
 		maps.Copy(next.BySource, s.BySource)
 		next.BySource[source] = &damageScope{hashes}
 	}
@@ -67,11 +69,12 @@ func (st *settingsStore) UnrecoveredSources() (sources []int, hasLostState bool)
 // if it is absent or MayBeDamaged. It must precede MarkRecovered.
 func (d *Database) AddUnrecovered(source int, ids []string) error {
 	var added []uint64
-	hasLostState := false
+	hasLostState, sequence := false, uint64(0)
 	if err := d.readHeaders(len(ids), func(index int) string { return ids[index] }, func(_ *reader, index int, h *layout.Header) error {
 		isLost := d.MayBeDamaged(ids[index]) && h.Sequence <= d.RecoverySequence()
 		if isLost || !h.IsHeld() {
 			added, hasLostState = append(added, xxh3.HashString(ids[index])), hasLostState || isLost
+			sequence = max(sequence, h.Sequence)
 		}
 		return nil
 	}); err != nil || len(added) == 0 {
@@ -82,6 +85,7 @@ func (d *Database) AddUnrecovered(source int, ids []string) error {
 		slices.Sort(hashes)
 		s.Unrecovered = s.Unrecovered.replaceSource(source, slices.Compact(hashes))
 		s.Unrecovered.HasLostState = s.Unrecovered.HasLostState || hasLostState
+		s.Unrecovered.Sequence = max(s.Unrecovered.Sequence, sequence)
 		return nil
 	})
 }
