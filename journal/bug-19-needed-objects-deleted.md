@@ -12,4 +12,10 @@ Refusing such prefixes was rejected, since they work on other servers. Making ea
 
 **Cost.** A backup with references cannot be restored while the bucket is down.
 
-**Left.** A clone may keep the uploader id, and the original become the new one. An original that cannot reach the bucket for longer than both 12 hours and `retention_days` writes its hold too late: `TestCloneSparesTheObjectsOfAStoppedOriginal` is expected to fail.
+**Second fix.** An original that was stopped or cut off wrote its hold too late. A hub now renews its token every minute and at its stop, so that either the clone finds another token,
+or the original holds its objects: `TestCloneSparesTheObjectsOfAStoppedOriginal`, `TestCloneOfANodeThatRanOnIsANewUploader`. After an unclean stop, another host name or path makes a new uploader
+at once: `TestCloneInAnotherLocationIsANewUploader`. That costs three requests and two small files with their fsyncs a minute, and up to 3 s at a stop while the bucket is silent.
+A hub that crashes and then moves, or returns to any snapshot, never deletes its earlier objects.
+
+**Left.** The clone has the original's host name and path, and the original is killed or cut off before its next renewal. The clone's disk and the bucket are then exactly those of a hub that has crashed,
+so the only remedy is to leak every object at each crash. `TestCloneInTheSameLocationSparesAnOriginalThatIsCutOff` is expected to fail.

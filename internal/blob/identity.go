@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -26,14 +28,18 @@ type identity struct {
 	Uploader [8]byte `json:"uploader"`
 	// DirectoryID is 0 until BindDirectory.
 	DirectoryID int64 `json:"directory_id"`
-	// The uploader's token object holds one of Tokens, unless a copy of the directory has run since. Each collection
+	// The uploader's token object holds one of Tokens, unless a copy of the directory has run since. ConfirmIdentity
 	// replaces it, which reveals a block-level clone or a rollback.
 	Tokens []string `json:"tokens"`
 	// HasHold tells that the objects of other uploaders, if there are any, are in a hold.
 	HasHold bool `json:"has_hold"`
+	// Location is the host name and the path with which the directory last ran.
+	Location string `json:"location,omitzero"`
 	// IsRunning is set from BindDirectory until UnbindDirectory. UncleanStart is when a Bucket last found it set.
 	IsRunning    bool      `json:"is_running,omitzero"`
 	UncleanStart time.Time `json:"unclean_start,omitzero"`
+	// wasRunning is the stored IsRunning.
+	wasRunning bool
 }
 
 func generateIdentity() (generated identity) {
@@ -45,19 +51,32 @@ func generateIdentity() (generated identity) {
 // BindDirectory makes the Bucket a new uploader if directoryID shows that its files were copied. It must
 // precede the first upload of a node, and every collection. After an error the binding lasts until Close.
 func (b *Bucket) BindDirectory(directoryID int64) error {
+	location := b.describeLocation()
 	b.mutex.Lock()
-	if b.identity.DirectoryID != 0 && b.identity.DirectoryID != directoryID {
+	// A directory that was running in another location may be a snapshot, whose original need never reach the bucket again.
+	mayBeSnapshot := b.identity.wasRunning && b.identity.Location != "" && b.identity.Location != location
+	if b.identity.DirectoryID != 0 && b.identity.DirectoryID != directoryID || mayBeSnapshot {
 		b.identity = generateIdentity()
 	}
-	b.identity.DirectoryID, b.identity.IsRunning = directoryID, true
+	b.identity.DirectoryID, b.identity.IsRunning, b.identity.Location = directoryID, true, location
 	b.startProbesLocked()
 	b.mutex.Unlock()
 	return b.SaveIdentity()
 }
 
+// describeLocation omits a part that cannot be determined.
+func (b *Bucket) describeLocation() string {
+	hostName, _ := os.Hostname()
+	path, _ := filepath.Abs(b.directory.Path)
+	return hostName + ":" + path
+}
+
+// IsBound tells that BindDirectory has been called, and UnbindDirectory has not.
+func (b *Bucket) IsBound() bool { return b.getIdentity().IsRunning }
+
 // UnbindDirectory records a clean stop.
 func (b *Bucket) UnbindDirectory() error {
-	if !b.getIdentity().IsRunning {
+	if !b.IsBound() {
 		return nil
 	}
 	return b.updateIdentity(func(id *identity) { id.IsRunning = false })
@@ -97,7 +116,7 @@ func loadIdentity(directory integrity.Directory) (loaded identity) {
 		return generateIdentity()
 	}
 	if loaded.IsRunning {
-		loaded.IsRunning, loaded.UncleanStart = false, time.Now()
+		loaded.IsRunning, loaded.wasRunning, loaded.UncleanStart = false, true, time.Now()
 	}
 	return loaded
 }
@@ -144,7 +163,7 @@ func (b *Bucket) ConfirmIdentity(ctx context.Context) error {
 		if !slices.Contains(id.Tokens, current) {
 			previous := *id
 			*id, current = generateIdentity(), ""
-			id.DirectoryID, id.IsRunning = previous.DirectoryID, previous.IsRunning
+			id.DirectoryID, id.IsRunning, id.Location = previous.DirectoryID, previous.IsRunning, previous.Location
 			b.logger.Warn("this data directory was copied or rolled back; it becomes a new uploader of objects")
 		}
 		id.Tokens = []string{current, next}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"testing/synctest"
@@ -33,7 +34,6 @@ func TestCloseWaitsForAnAbandonedFsync(t *testing.T) {
 }
 
 func TestCloneSparesTheObjectsOfAStoppedOriginal(t *testing.T) {
-	knownbug.ExpectFailure(t, 19, "objects = 0, expected 1")
 	synctest.Test(t, func(t *testing.T) {
 		server, fs := new(objecttest.Server), vfs.NewCrashableMem()
 		original := openObjectFixture(t, fs, server, 1)
@@ -46,6 +46,44 @@ func TestCloneSparesTheObjectsOfAStoppedOriginal(t *testing.T) {
 		requireEqual(t, "objects", clone.compactAndCountObjects(), 1)
 		original.open()
 	})
+}
+
+// checkCloneOfALostOriginal starts a snapshot at clonePath. Its original runs for runDuration after the snapshot, and then loses the bucket.
+func checkCloneOfALostOriginal(t *testing.T, runDuration time.Duration, clonePath string) {
+	synctest.Test(t, func(t *testing.T) {
+		server, fs := new(objecttest.Server), vfs.NewCrashableMem()
+		original := openObjectFixture(t, fs, server, 1)
+		original.putAttachments("a", "a", "content")
+		ctx, cancel := context.WithCancel(t.Context())
+		go original.store.MaintainObjects(ctx)
+		time.Sleep(time.Second)
+		snapshot := fs.CrashClone(vfs.CrashCloneCfg{})
+		time.Sleep(runDuration)
+		cancel()
+
+		require.NoError(t, snapshot.Rename(fixtureDirectory, "mount"))
+		require.NoError(t, snapshot.Rename("mount", clonePath))
+		clone := openFixture(t, Options{FS: snapshot, Directory: clonePath, Objects: server})
+		require.NoError(t, clone.store.bucket.BindDirectory(1))
+		clone.putAttachments("a", "a")
+		clone.compactAndCountObjects()
+		time.Sleep(3 * objectCollectionInterval)
+		requireEqual(t, "objects", clone.compactAndCountObjects(), 1)
+	})
+}
+
+func TestCloneInAnotherLocationIsANewUploader(t *testing.T) {
+	checkCloneOfALostOriginal(t, 0, "clone")
+}
+
+func TestCloneOfANodeThatRanOnIsANewUploader(t *testing.T) {
+	checkCloneOfALostOriginal(t, identityInterval, fixtureDirectory)
+}
+
+// Nothing distinguishes this clone from the original after a crash.
+func TestCloneInTheSameLocationSparesAnOriginalThatIsCutOff(t *testing.T) {
+	knownbug.ExpectFailure(t, 19, "objects = 0, expected 1")
+	checkCloneOfALostOriginal(t, 0, fixtureDirectory)
 }
 
 func TestTabletWithAlmostNoFreeSpaceRegainsSpace(t *testing.T) {

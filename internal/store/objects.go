@@ -21,6 +21,10 @@ import (
 const (
 	objectDirectoryName      = "objects"
 	objectCollectionInterval = 6 * time.Hour
+	// identityInterval bounds the age of a snapshot that can take over the uploader id of a running node.
+	identityInterval = time.Minute
+	// finalIdentityTimeout bounds what an unresponsive object store adds to Close.
+	finalIdentityTimeout = 3 * time.Second
 )
 
 // ErrNoObjectStorage reports an operation that needs Options.Objects.
@@ -28,6 +32,18 @@ var ErrNoObjectStorage = fmt.Errorf("%w: the configuration has no object_storage
 
 // Bucket returns nil without Options.Objects.
 func (s *Store) Bucket() *blob.Bucket { return s.bucket }
+
+// confirmFinalIdentity precedes Close. An earlier snapshot of the directory is then a new uploader, or this directory holds its objects.
+func (s *Store) confirmFinalIdentity() {
+	if s.bucket == nil || !s.bucket.IsBound() || s.closing.Err() != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), finalIdentityTimeout)
+	defer cancel()
+	if err := s.runAsUploader(ctx, func() error { return nil }); err != nil {
+		s.options.Logger.Warn("cannot confirm the uploader id, so a snapshot of this directory may keep it", "error", err.Error())
+	}
+}
 
 func (s *Store) closeBucket() {
 	if s.bucket != nil {
@@ -37,10 +53,16 @@ func (s *Store) closeBucket() {
 
 // MaintainObjects holds inherited objects and deletes retired ones until ctx ends. It must follow Bucket.BindDirectory.
 func (s *Store) MaintainObjects(ctx context.Context) {
+	var collectionTime time.Time
 	for delay := time.Duration(0); notify.Sleep(ctx, delay); {
-		err := s.collectObjects(ctx)
+		var err error
+		if time.Since(collectionTime).Abs() < objectCollectionInterval {
+			err = s.runAsUploader(ctx, func() error { return nil })
+		} else if err = s.collectObjects(ctx); err == nil {
+			collectionTime = time.Now()
+		}
 		if err == nil {
-			delay = objectCollectionInterval
+			delay = identityInterval
 			continue
 		}
 		if ctx.Err() == nil && (!errors.Is(err, blob.ErrUnavailable) || errors.Is(err, blob.ErrUnlisted)) {
@@ -78,7 +100,7 @@ func (s *Store) holdRestoredObjects() error {
 }
 
 // getObjectRetention is longer after an unclean start, since the directory may be a snapshot of a running node.
-// That node notices the copy at its next collection, and only then holds its objects.
+// That node notices the copy once it reaches the bucket, and only then holds its objects.
 func (s *Store) getObjectRetention() time.Duration {
 	const holdDelay = 2 * objectCollectionInterval
 	if time.Since(s.bucket.GetUncleanStart()) < holdDelay {
@@ -87,11 +109,8 @@ func (s *Store) getObjectRetention() time.Duration {
 	return s.options.ObjectRetention
 }
 
-// collectObjects deletes the objects that were retired at least Options.ObjectRetention ago and are in no hold.
-func (s *Store) collectObjects(ctx context.Context) error {
-	if s.bucket == nil {
-		return nil
-	}
+// runAsUploader confirms the uploader id, holds the objects that another uploader could delete, and then calls work.
+func (s *Store) runAsUploader(ctx context.Context, work func() error) error {
 	select {
 	case s.objectCollectionSemaphore <- struct{}{}:
 		defer func() { <-s.objectCollectionSemaphore }()
@@ -104,6 +123,18 @@ func (s *Store) collectObjects(ctx context.Context) error {
 	if err := s.holdInheritedObjects(ctx); err != nil {
 		return err
 	}
+	return work()
+}
+
+// collectObjects deletes the objects that were retired at least Options.ObjectRetention ago and are in no hold.
+func (s *Store) collectObjects(ctx context.Context) error {
+	if s.bucket == nil {
+		return nil
+	}
+	return s.runAsUploader(ctx, func() error { return s.deleteRetiredObjects(ctx) })
+}
+
+func (s *Store) deleteRetiredObjects(ctx context.Context) error {
 	// Waiting for the lock would make every later backup wait too.
 	for !s.blobCollection.TryAcquire(math.MaxInt32) {
 		if !notify.Sleep(ctx, collectionInterval) {

@@ -182,6 +182,7 @@ func (s *Store) createDirectory(path string) error {
 
 // Close waits for running operations, makes all commits durable and releases the directory.
 func (s *Store) Close() error {
+	s.confirmFinalIdentity()
 	s.closing.Set(ErrClosed)
 	s.closeBucket()
 	<-s.closed
