@@ -13,4 +13,9 @@
 **Second fix.** 90d3ebe had left the filter out, so tablets still evicted nothing. It is back, and with a new capability a report lists up to 4,096 documents, damaged ones too:
 `TestManyDamagedDocumentsOnAHubStopNoOtherEviction`.
 
-**Left.** With 4,096 exclusions a client gets no report: `TestThousandsOfRefusalsOnADepotStopNoEviction` is expected to fail. For 0.3.0 and in a resumed session, 256 accessible ones suffice.
+**Third fix.** A depot now filters a list of any length, and repeats that only after a change: `TestThousandsOfRefusalsOnADepotStopNoEviction`.
+The first test also failed once in about 40 runs. The depot's session was then a resumed one, which gets a long list in ranges, and the watermark ignored those. It now accumulates them
+(`TestReplicasAdvanceOnRefusalsThatArriveInRanges`), and a resumed session that has lasted a minute carries a long report.
+
+**Left.** A client gets no report if it may access 4,096 excluded documents, or 256 under 0.3.0, and none does while a hub has 4,096 damaged ones. Each acknowledgement repeats the list,
+so a higher limit would need a new message. `TestThousandsOfReadableRefusalsStopNoEviction` is expected to fail.

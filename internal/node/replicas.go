@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 
@@ -29,6 +30,23 @@ type replicaTracker struct {
 	epoch uint64
 	// pending is the oldest candidate that is newer than proven. A busy hub never confirms the newest one.
 	proven, pending replicaCandidate
+	// deferredIDs accumulates the parts of a list that a resumed session gets in ranges, for one Through and DeferredCount.
+	deferredIDs                    map[string]bool
+	deferredThrough, deferredCount uint64
+}
+
+// listDeferred returns the sorted ids of all documents that m has deferred, or false while some are unknown.
+func (t *replicaTracker) listDeferred(m *protocol.Acknowledgement) (ids []string, isComplete bool) {
+	if t.deferredIDs == nil || !m.Settled || uint64(len(m.Deferred)) >= m.DeferredCount || t.deferredThrough != m.Through || t.deferredCount != m.DeferredCount {
+		t.deferredIDs, t.deferredThrough, t.deferredCount = map[string]bool{}, m.Through, m.DeferredCount
+	}
+	for _, entry := range slices.Concat(m.Deferred, m.DeferredRange) {
+		t.deferredIDs[entry.ID] = true
+	}
+	if uint64(len(t.deferredIDs)) < m.DeferredCount {
+		return nil, false
+	}
+	return slices.Sorted(maps.Keys(t.deferredIDs)), true
 }
 
 // advance returns the Replicas that hold as of m, an acknowledgement from peer. They may be lower than
@@ -52,12 +70,8 @@ func (t *replicaTracker) advance(isLocalFullReplica bool, peer *protocol.Hello, 
 		t.proven, t.pending = t.pending, replicaCandidate{}
 	}
 	// Before the end of the feed, a document that has changed again was not offered in any state.
-	if (m.FeedComplete || m.Settled) && m.DeferredCount <= uint64(len(m.Deferred)) {
-		newest := replicaCandidate{protocol.Replicas{Sequence: m.Through}, report.StoredSequence}
-		for _, entry := range m.Deferred {
-			newest.replicas.Excluded = append(newest.replicas.Excluded, entry.ID)
-		}
-		slices.Sort(newest.replicas.Excluded)
+	if deferredIDs, isComplete := t.listDeferred(m); isComplete && (m.FeedComplete || m.Settled) {
+		newest := replicaCandidate{protocol.Replicas{Sequence: m.Through, Excluded: deferredIDs}, report.StoredSequence}
 		if isConfirmed(&newest) {
 			t.proven, t.pending = newest, replicaCandidate{}
 		} else if t.pending.replicas.Sequence == 0 {

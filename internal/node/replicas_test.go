@@ -43,6 +43,30 @@ func TestReplicasAdvanceBehindABusyHub(t *testing.T) {
 	}
 }
 
+func TestReplicasAdvanceOnRefusalsThatArriveInRanges(t *testing.T) {
+	var tracker replicaTracker
+	hub := &protocol.Hello{Role: string(RoleHub), Epochs: []protocol.Epoch{{ID: 1}}}
+	for _, step := range []struct {
+		through  uint64
+		rangeIDs [2]string
+		expected protocol.Replicas
+	}{
+		{10, [2]string{"a", "b"}, protocol.Replicas{}},
+		{20, [2]string{"b", "c"}, protocol.Replicas{Sequence: 20, Excluded: []string{"a", "b", "c"}}},
+		{30, [2]string{"a", "d"}, protocol.Replicas{Sequence: 20, Excluded: []string{"a", "b", "c"}}},
+		{30, [2]string{"d", "e"}, protocol.Replicas{Sequence: 30, Excluded: []string{"a", "d", "e"}}},
+	} {
+		actual := tracker.advance(false, hub, &protocol.Acknowledgement{
+			Through: step.through, Settled: true, Deferred: []protocol.Deferral{{ID: "a"}}, DeferredCount: 3,
+			DeferredRange: []protocol.Deferral{{ID: step.rangeIDs[0]}, {ID: step.rangeIDs[1]}},
+			Report:        &protocol.ReplicaReport{StoredSequence: 1, Replicas: protocol.Replicas{Sequence: 1}},
+		})
+		if !reflect.DeepEqual(actual, step.expected) {
+			t.Errorf("advance(%+v) = %+v", step, actual)
+		}
+	}
+}
+
 // addTestSession returns the recorder of a connected session of l with a hub.
 func addTestSession(l *link) *uploadRecorder {
 	group := &serverGroup{connected: true, epoch: 1}

@@ -80,8 +80,12 @@ func (n *Node) buildServerReport(handle *store.Handle, sequence uint64, isForPee
 		replicas = protocol.Replicas{Sequence: max(sequence, 1), Excluded: database.ListDamagedDocuments(protocol.MaxExclusions)}
 	}
 	report = serverReport{Epoch: database.CurrentEpoch().ID, IsSingleCopy: replicas.IsSingleCopy}
-	if report.IsCovered = replicas.Sequence >= max(sequence, 1) && len(replicas.Excluded) < protocol.MaxExclusions; report.IsCovered {
-		report.Excluded, err = handle.SelectAccessibleDocuments(replicas.Excluded)
+	if replicas.Sequence < max(sequence, 1) {
+		return report, nil
+	}
+	excluded, err := handle.SelectAccessibleDocuments(replicas.Excluded)
+	if report.IsCovered = len(excluded) < protocol.MaxExclusions; report.IsCovered {
+		report.Excluded = excluded
 	}
 	return report, err
 }

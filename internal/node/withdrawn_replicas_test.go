@@ -250,8 +250,12 @@ func TestManyRefusalsOnADepotStopNoOtherDropOrEviction(t *testing.T) {
 }
 
 func TestThousandsOfRefusalsOnADepotStopNoEviction(t *testing.T) {
-	knownbug.ExpectFailure(t, 120, "tablet has the content of photo 0: true, expected false")
 	checkDeletionsBehindRefusals(t, "tablet", 4200)
+}
+
+func TestThousandsOfReadableRefusalsStopNoEviction(t *testing.T) {
+	knownbug.ExpectFailure(t, 120, "tablet has the content of photo 0: true, expected false")
+	checkDeletionsBehindRefusals(t, "", 4200)
 }
 
 func checkDeletionsBehindRefusals(t *testing.T, tabletToken string, refusalCount int) {

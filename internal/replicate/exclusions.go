@@ -1,6 +1,20 @@
 package replicate
 
-import "github.com/portmere/coppice/internal/protocol"
+import (
+	"slices"
+	"time"
+
+	"github.com/portmere/coppice/internal/protocol"
+)
+
+// longReportDelay is the age from which a resumed session has room for a long list of exclusions.
+const longReportDelay = time.Minute
+
+// An exclusionFilter caches the part of a list of exclusions that the peer may hold, as of the database's sequence.
+type exclusionFilter struct {
+	sequence         uint64
+	ids, selectedIDs []string
+}
 
 // getExclusionLimit returns the length at which the peer takes the list of a report for truncated.
 func (s *session) getExclusionLimit() int {
@@ -11,17 +25,23 @@ func (s *session) getExclusionLimit() int {
 }
 
 // limitExclusions shortens a long list to the documents that the peer may hold. If that is still too long, the result covers nothing.
-func (s *session) limitExclusions(replicas protocol.Replicas) protocol.Replicas {
+func (a *acknowledger) limitExclusions(replicas protocol.Replicas) protocol.Replicas {
+	filter := &a.exclusionFilter
 	if len(replicas.Excluded) < protocol.MaxReportedDeferred {
+		*filter = exclusionFilter{}
 		return replicas
-	} else if len(replicas.Excluded) >= protocol.MaxExclusions {
+	}
+	if sequence := a.database.DurableSequence(); sequence != filter.sequence || !slices.Equal(replicas.Excluded, filter.ids) {
+		selectedIDs, err := a.options.Handle.SelectAccessibleDocuments(replicas.Excluded)
+		if err != nil {
+			return protocol.Replicas{}
+		}
+		*filter = exclusionFilter{sequence, replicas.Excluded, selectedIDs}
+	}
+	replicas.Excluded = filter.selectedIDs
+	isShortSession := a.isResumed && time.Since(a.startTime) < longReportDelay
+	if count := len(replicas.Excluded); count >= a.getExclusionLimit() || isShortSession && count >= protocol.MaxReportedDeferred {
 		return protocol.Replicas{}
 	}
-	ids, err := s.options.Handle.SelectAccessibleDocuments(replicas.Excluded)
-	// A resumed session has no room for a long list.
-	if err != nil || len(ids) >= s.getExclusionLimit() || s.isResumed && len(ids) >= protocol.MaxReportedDeferred {
-		return protocol.Replicas{}
-	}
-	replicas.Excluded = ids
 	return replicas
 }

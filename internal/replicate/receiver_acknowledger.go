@@ -30,7 +30,8 @@ type acknowledger struct {
 	rangeTimer     <-chan time.Time
 	sentRangeCount uint64
 	// replicaLoss is set when the last report may claim too much.
-	replicaLoss latchWatch
+	replicaLoss     latchWatch
+	exclusionFilter exclusionFilter
 }
 
 // listChangedRefusals returns a list longer than the base protocol permits, once after each change.
