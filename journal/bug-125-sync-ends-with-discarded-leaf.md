@@ -1,11 +1,13 @@
-# Bug 125: a successful sync shows a leaf that the hub has just discarded (open)
+# Bug 125: a successful sync showed a leaf that the hub had just discarded
 
 **Found by** the tester of the fixes of sync, as the rest of bug 26. A manual tablet and the hub made the identical edit, and the hub pruned it and deleted the order.
-After a successful sync the tablet shows the order as live, until its next sync.
+After a successful sync the tablet showed the order as live, until its next sync.
 
 **Cause.** Only the hub has the fingerprint. It discards the leaf when it merges the push, after the pull has ended.
 
-**Test.** `TestSyncEndsWithTheLeafThatTheHubDiscardedByFingerprint`, expected to fail.
+**Fix.** An acknowledgement tells whether a merge of the session has discarded a received leaf by a path or a fingerprint. A one-shot sync then runs a second session.
+Older nodes ignore the flag, so it needs no capability. A second pull after every conflict would need no flag, but would double the duration of nearly every catch-up.
 
-**Not yet tried.** An acknowledgement could say that a pushed leaf was discarded, and the client would then pull again. A second pull after every conflict needs no
-new message, but would double the duration of nearly every catch-up.
+**Test.** `TestSyncEndsWithTheLeafThatTheHubDiscardedByFingerprint`.
+
+**Cost.** One more connection in such a sync. A server of 0.3.0 or earlier sends no flag.

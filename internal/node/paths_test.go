@@ -8,7 +8,6 @@ import (
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -70,7 +69,6 @@ func (m *member) addTombstones(id string, count int) {
 }
 
 func TestSyncEndsWithTheLeafThatTheHubDiscardedByFingerprint(t *testing.T) {
-	knownbug.ExpectFailure(t, 125, "tablet holds generations [32 2]")
 	runResumeTest(t, func(f *resumeFixture) {
 		require.NoError(f.t, f.hub.getDatabase().SetRevsLimit(10))
 		edit := func(m *member, generation int) {
@@ -87,29 +85,38 @@ func TestSyncEndsWithTheLeafThatTheHubDiscardedByFingerprint(t *testing.T) {
 	})
 }
 
-// The tablet holds the hub's leaf without its path, as after a catch-up of 0.3.0.
+// The tablet holds the hub's leaves without their paths, as after a catch-up of 0.3.0.
 func TestTabletFillsGapsInItsPaths(t *testing.T) {
-	knownbug.ExpectFailure(t, 126, "upgraded holds generations [4 2]")
+	const documentCount = 600 // more than one request
 	runResumeTest(t, func(f *resumeFixture) {
 		second := f.add("second", node.RoleHub, node.Link{})
 		for generation := 1; generation <= 4; generation++ {
-			edit := store.Edit{ID: "order", Body: fmt.Appendf(nil, `{"channels":["crew"],"n":%d}`, generation)}
-			if f.writeEdits(f.hub, edit); generation <= 2 {
-				f.writeEdits(second, edit)
+			edits := make([]store.Edit, documentCount)
+			for index := range edits {
+				edits[index] = store.Edit{ID: formatOrderID(index), Body: fmt.Appendf(nil, `{"channels":["crew"],"n":%d}`, generation)}
+			}
+			if f.writeEdits(f.hub, edits...); generation <= 2 {
+				f.writeEdits(second, edits...)
 			}
 		}
 		f.tablet = f.add("upgraded", node.RoleTablet, node.Link{})
-		var transfer []byte
-		require.NoError(f.t, f.hub.getHandle().View("order", func(d *store.Document) (err error) {
-			transfer, err = revtree.AppendTransfer(nil, d.State, nil, revtree.TransferOptions{MaxPathBytes: 1})
-			return err
-		}))
-		results, err := f.tablet.getHandle().Merge(store.MergeBatch{Documents: []store.Incoming{{ID: "order", Transfer: transfer}}, FromUpstream: true, Origin: 1})
-		require.NoError(f.t, errors.Join(err, results[0].Err))
+		batch := store.MergeBatch{Documents: make([]store.Incoming, documentCount), FromUpstream: true, Origin: 1}
+		for index := range batch.Documents {
+			incoming := &batch.Documents[index]
+			incoming.ID = formatOrderID(index)
+			require.NoError(f.t, f.hub.getHandle().View(incoming.ID, func(d *store.Document) (err error) {
+				incoming.Transfer, err = revtree.AppendTransfer(nil, d.State, nil, revtree.TransferOptions{MaxPathBytes: 1})
+				return err
+			}))
+		}
+		results, err := f.tablet.getHandle().Merge(batch)
+		require.NoError(f.t, errors.Join(err, results[0].Err, f.tablet.getDatabase().SetShortPathPosition(""))) // as a migration does
 		require.NoError(f.t, f.tablet.SetLink(node.Link{Database: databaseName, Upstreams: buildURLs("hub", "second"), Manual: true}))
 		f.tablet.sync()
 		f.unreachable = "hub"
 		f.tablet.sync()
-		f.tablet.requireGenerations("order", 4)
+		for index := range documentCount {
+			f.tablet.requireGenerations(formatOrderID(index), 4)
+		}
 	})
 }

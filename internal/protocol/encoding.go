@@ -226,7 +226,7 @@ func (m *Acknowledgement) transcode(c *codec) {
 	c.transcodeVarint(&m.Through)
 	c.transcodeVarint(&m.ChangedCount)
 	hasCounts, hasReport, hasDelivery := m.Counts != nil, m.Report != nil, m.Delivery != nil
-	c.transcodeFlags(&m.Settled, &hasCounts, &m.FeedComplete, &hasReport, &hasDelivery)
+	c.transcodeFlags(&m.Settled, &hasCounts, &m.FeedComplete, &hasReport, &hasDelivery, &m.HasSupersededLeaf)
 	transcodeList(c, &m.Deferred, MaxDeferred, transcodeDeferred)
 	c.transcodeVarint(&m.DeferredCount)
 	transcodeOptional(c, &m.Counts, hasCounts, transcodeCounts)

@@ -143,6 +143,8 @@ type Acknowledgement struct {
 	ChangedCount uint64
 	// Settled tells that the last page was complete and that no transfer is in progress.
 	Settled bool
+	// HasSupersededLeaf tells that a merge of the session has discarded a leaf that the sender may still show. Older nodes ignore it.
+	HasSupersededLeaf bool
 	// Deferred lists the first of DeferredCount documents by ID: at most MaxReportedDeferred, or
 	// MaxListedRefusals under CapabilityNotices.
 	Deferred      []Deferral

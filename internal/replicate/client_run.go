@@ -41,7 +41,7 @@ func (c *Client) RunOnce(ctx context.Context) (Result, error) {
 			if err != nil {
 				return total, err
 			}
-			result, err := c.runSession(ctx, dial, options)
+			result, err := c.runOneShotSession(ctx, dial, options)
 			total = extendDuration(result, startTime)
 			switch {
 			case ctx.Err() != nil:
@@ -72,6 +72,20 @@ func (c *Client) RunOnce(ctx context.Context) (Result, error) {
 		}
 		c.pause(ctx, c.generateBackoff(failedRounds))
 	}
+}
+
+// runOneShotSession repeats the session if the server has discarded a pushed leaf, so that this node discards it too.
+func (c *Client) runOneShotSession(ctx context.Context, dial dialResult, options ClientOptions) (Result, error) {
+	result, err := c.runSession(ctx, dial, options)
+	if err != nil || !result.Push.hasSupersededLeaf {
+		return result, err
+	}
+	for dial := range c.dialer.iterateResults(ctx, []int{dial.serverIndex}, firstDial, c.Wakeups) {
+		if options, err = c.prepareSession(dial); err == nil {
+			result, err = c.runSession(ctx, dial, options)
+		}
+	}
+	return result, err
 }
 
 // RunContinuously returns only when ctx ends or Prepare fails.

@@ -43,6 +43,8 @@ type Direction struct {
 	// hasInitialChanges tells that the changes from before the session have arrived, and
 	// hasOnlyLaterChanges that a one-shot sync need not wait for the rest.
 	hasInitialChanges, hasOnlyLaterChanges bool
+	// hasSupersededLeaf tells that the peer has discarded a pushed leaf that this node may pull, perhaps after the end of the pull.
+	hasSupersededLeaf bool
 }
 
 func (d *Direction) measureDone() int64  { return d.Done*documentWorkBytes + d.DoneBytes }

@@ -133,6 +133,7 @@ func (r *receiver) subscribe(ctx context.Context) error {
 		return err
 	}
 	r.startSender()
+	r.requests.listsShortPaths = r.options.Linked && r.local.Role == tabletRole
 	r.downloads.unrestoredIDs, err = r.retries.resumeRound()
 	if err := cmp.Or(err, r.downloads.restoreDownloads(ctx)); err != nil {
 		return err
@@ -256,7 +257,7 @@ func (r *receiver) advance(ctx context.Context) error {
 		if err := r.downloads.mergeDownloads(ctx); err != nil {
 			return err
 		}
-		if err := cmp.Or(r.requests.requestStaleStates(ctx), r.requests.queueRetries(ctx), r.pages.sendResend(), r.pages.completeSegments(), r.requests.sendRequests()); err != nil {
+		if err := cmp.Or(r.requests.requestStaleStates(ctx), r.requests.queueRetries(ctx), r.requests.queueShortPaths(ctx), r.pages.sendResend(), r.pages.completeSegments(), r.requests.sendRequests()); err != nil {
 			return err
 		}
 		requestCount := len(r.requests.pending)

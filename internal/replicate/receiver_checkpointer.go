@@ -58,6 +58,7 @@ func (c *checkpointer) countChanges(results []store.MergeResult) {
 	for i := range results {
 		if results[i].Changed || results[i].Dropped {
 			c.position.ChangedCount++
+			c.position.HasSupersededLeaf = c.position.HasSupersededLeaf || results[i].HasSupersededLeaf
 			c.isReportStale = true
 		}
 	}

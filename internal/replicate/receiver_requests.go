@@ -30,6 +30,9 @@ type requestQueue struct {
 	// retryCount counts the pending requests that belong to no page.
 	retryCount     int
 	requestedBytes int
+	// listsShortPaths is set until the database has no document for queueShortPaths. shortPathPosition is the last one that is merged, unless stored.
+	listsShortPaths   bool
+	shortPathPosition string
 }
 
 // pendingRequest is a request that is not fully answered and merged.
@@ -42,6 +45,8 @@ type pendingRequest struct {
 	isPushed bool
 	// roundPrefix is set if the request is part of a round of retries.
 	roundPrefix string
+	// extendsPaths marks a request of queueShortPaths.
+	extendsPaths bool
 	// isFetched marks one item with a large have set. It is not sent, and becomes a download in its turn.
 	isFetched bool
 
@@ -152,6 +157,9 @@ func (q *requestQueue) recordMergedItems(request *pendingRequest) {
 	last, c := &request.items[request.mergedCount-1], q.checkpoint
 	if request.page != nil && len(request.page.Sequences) > 0 {
 		q.checkpoint.movePosition(request.page.Sequences[last.Index], request.page.HighWatermark)
+	} else if request.extendsPaths {
+		q.shortPathPosition = last.ID
+		q.hasAdvanced.Store(true)
 	} else if request.roundPrefix != "" && q.isResumed && c.retryPosition < request.roundPrefix+last.ID {
 		c.retryPosition, c.retryTime, c.isChanged = request.roundPrefix+last.ID, time.Now(), true
 	}

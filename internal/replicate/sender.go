@@ -252,7 +252,7 @@ func (s *sender) handleAcknowledgement(m *protocol.Acknowledgement) error {
 	}
 	s.updateProgress(func(p *Progress) {
 		s.deliveries.recordDelivery(&s.deliveries.push, &p.Push, s.pages.inferDelivery(m))
-		p.Push.Changed = int64(m.ChangedCount)
+		p.Push.Changed, p.Push.hasSupersededLeaf = int64(m.ChangedCount), m.HasSupersededLeaf && s.local.Receives
 		p.Push.Settled = m.Settled && m.PageCount >= s.pages.lastOfferingPage
 		if m.Counts == nil {
 			p.Push.estimateCounts(s.replies.requestedCount, unsentCount)

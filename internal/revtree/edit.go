@@ -55,6 +55,8 @@ type Result struct {
 	Changed bool
 	// PathsExtended is set if an existing leaf learned older ancestors.
 	PathsExtended bool
+	// HasSupersededLeaf is set if a path or a fingerprint, but no version vector, has discarded a received leaf. Its sender may have neither.
+	HasSupersededLeaf bool
 	// ReissuedLeaves counts the leaves that a version vector covered without a possible
 	// descendant, and that were kept under a new dot. The store raises an alarm if it is nonzero.
 	ReissuedLeaves int

@@ -54,6 +54,18 @@ func AppendStagedHaveSet(dst, encodedHaveSet []byte, staged VersionVector) []byt
 	return append(AppendVersionVector(append(dst, haveSetStaged), staged), encodedHaveSet...)
 }
 
+// AppendPathHaveSet appends a have set that requests every whole path, and none of the bodies that the version vector of s covers.
+func AppendPathHaveSet(dst []byte, s *State) []byte {
+	withoutLeaves := binary.AppendUvarint(AppendVersionVector([]byte{haveSetLeaves}, s.versionVector), 0)
+	return AppendStagedHaveSet(dst, withoutLeaves, s.versionVector)
+}
+
+// HasShortPath reports whether a leaf has fewer ancestors than its generation and revsLimit allow.
+func (s *State) HasShortPath(revsLimit int) bool {
+	maxAncestors := (&Options{RevsLimit: revsLimit}).getMaxAncestors()
+	return slices.ContainsFunc(s.branches, func(b *branch) bool { return b.getPath().canGrow(maxAncestors) })
+}
+
 // IsSketch reports whether encodedHaveSet is a sketch, which shows neither leaves nor a version vector.
 func IsSketch(encodedHaveSet []byte) bool {
 	decoded, err := decodeHaveSet(encodedHaveSet, nil, nil)

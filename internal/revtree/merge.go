@@ -248,7 +248,7 @@ func (m *merger) decideIncoming() {
 		switch {
 		case b.outcome == outcomeCovered:
 		case mayHaveDescendant && (s.findDescendant(b.ID) != nil || m.wasPruned(b)):
-			b.outcome = outcomeSuperseded
+			b.outcome, m.result.HasSupersededLeaf = outcomeSuperseded, true
 		case b.outcome == outcomeUndecided:
 			b.outcome = outcomeAdded
 		}

@@ -153,7 +153,7 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 		// A client's stale copy does not make a removed document visible again.
 		c.hasOwnEdit, c.isFromClient, c.isHidden = true, true, residency.StaysRemoved(c.state, removedVersionVector)
 	}
-	result.Changed = merged.Changed
+	result.Changed, result.HasSupersededLeaf = merged.Changed, merged.HasSupersededLeaf
 	if (merged.Changed || c.refetch.action == refetchEndDispute) && c.state.Digest() == transfer.Digest() {
 		c.origin = batch.Origin
 	} else if merged.Changed && options.VerifyID != nil && transfer.HasLeavesOf(c.state) {

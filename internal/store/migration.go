@@ -54,6 +54,7 @@ func (g *catalogSnapshot) migrate() error {
 	batch.Set(key, version)
 	for _, name := range slices.Sorted(maps.Keys(g.databases)) {
 		batch.Set(g.databases[name].buildStaleHeaderPrefix(), nil)
+		g.databases[name].addMetadata(batch, []MetadataEntry{buildShortPathEntry("")})
 	}
 	if err := g.engine.commitCatalog(batch); err != nil || g.uuid == "" { // a new directory has no UUID yet
 		return err

@@ -263,6 +263,8 @@ type Incoming struct {
 // MergeResult is the outcome of one Incoming.
 type MergeResult struct {
 	Changed, Dropped bool
+	// HasSupersededLeaf is that of revtree.Result.
+	HasSupersededLeaf bool
 	// If IsIncomplete is set, nothing was stored. The caller stages what is missing, which may be
 	// nothing, and requests the document again with VersionVector as the staged version vector.
 	IsIncomplete  bool
