@@ -49,9 +49,12 @@ func Open(directory, name string, options Options) (*DB, error) {
 	if err := node.CheckRole(description, node.RoleTablet); err != nil {
 		return nil, fmt.Errorf("%w: directory %s: %w", ErrInvalid, directory, err)
 	}
+	if node.GetStoredRole(description) == "" && node.WasServer(description) {
+		return nil, fmt.Errorf("%w: directory %s: an earlier version has served it as a hub or depot; only 'coppice serve --role tablet' makes it a tablet's", ErrInvalid, directory)
+	}
 	n, err := node.Open(node.Options{
 		Store: store.Options{Directory: directory, CacheBytes: options.CacheBytes},
-		Name:  options.Name, Role: node.RoleTablet, KeepsStoredRole: node.WasServer(description), TLS: options.TLS, Logger: options.Logger,
+		Name:  options.Name, Role: node.RoleTablet, TLS: options.TLS, Logger: options.Logger,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open directory %s: %w", directory, err)

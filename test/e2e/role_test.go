@@ -127,3 +127,21 @@ func requireText(text, pattern string) error {
 	}
 	return nil
 }
+
+func TestOpenRefusesTheDirectoryOfAnOlderServer(t *testing.T) {
+	t.Parallel()
+	for _, fixture := range []string{"version-1", "version-3-release"} {
+		directory := t.TempDir()
+		require.NoError(t, os.CopyFS(directory, os.DirFS(filepath.Join("../format/testdata", fixture))))
+		hubDirectory := filepath.Join(directory, "hub")
+		before := readFiles(t, hubDirectory)
+		_, err := coppice.Open(hubDirectory, database, coppice.Options{})
+		require.ErrorIs(t, err, coppice.ErrInvalid)
+		if !maps.Equal(before, readFiles(t, hubDirectory)) {
+			t.Errorf("the refused Open changed a directory of %s", fixture)
+		}
+		db, err := coppice.Open(filepath.Join(directory, "tablet"), database, coppice.Options{})
+		require.NoError(t, err)
+		require.NoError(t, db.Close())
+	}
+}
