@@ -8,6 +8,7 @@ import (
 	"context"
 
 	"github.com/portmere/coppice"
+	_ "github.com/portmere/coppice/mobile/internal/javatext" // keeps unpaired surrogates invalid
 )
 
 // DB is one open database. It is safe for concurrent use.

@@ -75,6 +75,9 @@ func ParseFields(text jsontext.Value) ([]Field, error) {
 func NewFields(names []string, isDescending bool) ([]Field, error) {
 	fields := make([]Field, len(names))
 	for number, name := range names {
+		if _, err := selector.ParsePath(name); err != nil { // Encoding would replace invalid UTF-8.
+			return nil, err
+		}
 		fields[number] = Field{Name: name, IsDescending: isDescending}
 	}
 	text, _ := json.Marshal(fields) // cannot fail

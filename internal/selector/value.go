@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"unicode/utf8"
 
 	"github.com/portmere/coppice/internal/document"
 )
@@ -69,6 +70,9 @@ type Path []string
 
 // ParsePath splits name at each dot that no backslash precedes.
 func ParsePath(name string) (Path, error) {
+	if !utf8.ValidString(name) {
+		return nil, fmt.Errorf("field name %.200q is not valid UTF-8", name)
+	}
 	var path Path
 	var component []byte
 	for offset := 0; offset < len(name); offset++ {

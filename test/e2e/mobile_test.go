@@ -51,7 +51,7 @@ func buildJavaBinding(t *testing.T) (directory string) {
 		"CGO_ENABLED=1", "CGO_LDFLAGS=-L" + directory,
 		// The JDK declares a parameter of AttachCurrentThread with another pointer type than Android does.
 		fmt.Sprintf("CGO_CFLAGS=-O2 -Wno-incompatible-pointer-types -D__GOBIND_ANDROID__ -I%s -I%s -I%[2]s/linux", testdata, filepath.Join(javac, "..", "..", "include")),
-	}, "go", "-C", source, "build", "-buildmode=c-shared", "-o", filepath.Join(directory, "libgojni.so"))
+	}, "go", "-C", source, "build", "-tags=javabinding", "-buildmode=c-shared", "-o", filepath.Join(directory, "libgojni.so"))
 
 	generated, err := filepath.Glob(filepath.Join(directory, "java", "*", "*.java"))
 	require.NoError(t, err)
