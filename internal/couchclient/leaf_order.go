@@ -18,10 +18,11 @@ type leafSummary struct {
 //
 // A tombstone that arrives before the winner deletes the document, and the winner then opens a delete conflict. So it waits
 // for a second call unless it shares a write with every live leaf, and it fails with any other revision of its document.
-func copyLiveLeavesFirst[T any](revisions []T, summarize func(T) leafSummary, result *pageResult, copyBatch func([]T) error) error {
+// With mayRefuse, the target can refuse one revision of a write and apply the others, so no write counts as shared.
+func copyLiveLeavesFirst[T any](revisions []T, summarize func(T) leafSummary, mayRefuse bool, result *pageResult, copyBatch func([]T) error) error {
 	hasSeparateWrite := result.listFailedIDs()
 	for _, revision := range revisions {
-		if leaf := summarize(revision); leaf.hasAttachments {
+		if leaf := summarize(revision); leaf.hasAttachments || mayRefuse && !leaf.isDeleted {
 			hasSeparateWrite[leaf.id] = true
 		}
 	}

@@ -2,6 +2,7 @@ package couchclient_test
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -105,4 +106,58 @@ func TestChannelPullCopiesADeletionButNoTombstoneWithoutItsWinner(t *testing.T) 
 		requireLiveWithoutConflict(t, f.target)
 	}
 	f.requireConverged()
+}
+
+func TestPushWithholdsTheTombstoneOfAForbiddenWinner(t *testing.T) {
+	f := newFixture(t, true)
+	resolveConflictOnSource(t, f, store.Edit{Body: []byte(`{"invalid":true}`)}, "{}")
+	// Like a validation function, the target refuses the winner and writes the rest of the request.
+	f.setInterceptor(func(w http.ResponseWriter, r *http.Request, next http.Handler) bool {
+		if !strings.HasSuffix(r.URL.Path, "_bulk_docs") {
+			return false
+		}
+		body := strings.Replace(string(readRequestBody(r)), `"invalid":true`, `"channels":5`, 1)
+		r.Body, r.ContentLength = io.NopCloser(strings.NewReader(body)), int64(len(body))
+		next.ServeHTTP(w, r)
+		return true
+	})
+	if failures := f.replicate().Failures; len(failures) != 2 {
+		t.Errorf("failures = %+v, expected the winner and the tombstone", failures)
+	}
+	requireLiveWithoutConflict(t, f.target)
+}
+
+func TestPullWithholdsTheTombstoneOfAForbiddenWinner(t *testing.T) {
+	f := newFixture(t, false)
+	root := writeEdits(t, f.source, store.Edit{ID: "order", Body: []byte(`{"channels":["first"]}`), Channels: []string{"first"}})
+	options := f.buildOptions()
+	options.Local = f.local.Database().WithAccess(store.Access{Name: "crew", ReadAll: true, Write: []string{"first"}})
+	_, err := couchclient.Replicate(t.Context(), options)
+	require.NoError(t, err)
+	winner, err := revtree.ParseRevisionID("1-a")
+	require.NoError(t, err)
+	writeEdits(t, f.source, store.Edit{ID: "order", Path: []revtree.RevisionID{winner}, Body: []byte(`{"channels":["second"]}`), Channels: []string{"second"}})
+	writeEdits(t, f.source, store.Edit{ID: "order", Parent: root, Deleted: true})
+	_, err = couchclient.Replicate(t.Context(), options)
+	require.NoError(t, err)
+	requireLiveWithoutConflict(t, f.target)
+}
+
+func TestSelectorCopiesNoTombstoneWithoutItsWinner(t *testing.T) {
+	forEachDirection(t, func(t *testing.T, f *fixture) {
+		winner := "2-" + strings.Repeat("a", 32)
+		resolveConflictOnSource(t, f, store.Edit{Body: []byte(`{"site":"second"}`)}, "{}")
+		for _, site := range []string{"first", "second"} {
+			// CouchDB's feed lists only the leaves that match.
+			f.setInterceptor(func(w http.ResponseWriter, r *http.Request, next http.Handler) bool {
+				return site == "first" && strings.HasSuffix(r.URL.Path, "_changes") && rewriteResponse(w, r, next, `{"rev":"`+winner+`"},`, "")
+			})
+			options := f.buildOptions()
+			options.Selector = fmt.Appendf(nil, `{"$or":[{"site":%q},{"_deleted":true}]}`, site)
+			_, err := couchclient.Replicate(t.Context(), options)
+			require.NoError(t, err)
+			requireLiveWithoutConflict(t, f.target)
+		}
+		f.requireConverged()
+	})
 }

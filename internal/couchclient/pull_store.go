@@ -23,7 +23,7 @@ func (p *puller) storeRevisions(ctx context.Context, revisions []document.Parsed
 	summarize := func(revision document.Parsed) leafSummary {
 		return leafSummary{revision.ID, revision.Path[0].String(), revision.Deleted, len(revision.Attachments) > 0}
 	}
-	return copyLiveLeavesFirst(revisions, summarize, result, func(batch []document.Parsed) error { return p.storeBatch(ctx, batch, result) })
+	return copyLiveLeavesFirst(revisions, summarize, false, result, func(batch []document.Parsed) error { return p.storeBatch(ctx, batch, result) })
 }
 
 // storeBatch writes the revisions without attachments in one batch, and then each of the others

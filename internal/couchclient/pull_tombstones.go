@@ -14,9 +14,9 @@ import (
 )
 
 // omitResolutionTombstones removes from batch the tombstones that would delete a document which is live at the source,
-// outside p.channels. A feed that passes the live leaf, or its deletion, lists them again.
+// outside the channels or the selector. A feed that passes the live leaf, or its deletion, lists them again.
 func (p *puller) omitResolutionTombstones(ctx context.Context, batch []document.Parsed, result *pageResult) ([]document.Parsed, error) {
-	if p.channels == nil {
+	if p.filterName != "_selector" {
 		return batch, nil
 	}
 	hasLiveLeaf, deletedRevisions := map[string]bool{}, map[string][]revtree.RevisionID{}

@@ -250,16 +250,19 @@ func (p *pusher) listLeaves(source page, result *pageResult) (map[string][]strin
 
 // readRevisions visits each current leaf that is not in present and passes the selector, and adds
 // it to present. A leaf that replaced an offered one is thus sent instead. complete is false
-// if visit stopped the iteration.
+// if visit stopped the iteration. It omits the tombstones of a live document if the target would get no live leaf.
 func (p *pusher) readRevisions(ctx context.Context, id string, present map[string]bool, targetLeaves []string, visit func(*outgoingRevision) (more bool)) (complete bool, err error) {
 	complete = true
 	err = p.viewDocument(id, func(stored *store.Document) error {
-		for _, leaf := range stored.State.Leaves() {
+		lacksLiveLeaf := stored.State.LiveLeafCount() > 0
+		for _, leaf := range stored.State.Leaves() { // the live ones first
 			name := leaf.ID.String()
 			if present[name] {
+				lacksLiveLeaf = lacksLiveLeaf && leaf.Deleted
 				continue
+			} else if leaf.Deleted && lacksLiveLeaf {
+				break
 			}
-			present[name] = true
 			leaf, err := stored.LoadLeaf(leaf)
 			if err != nil {
 				return err
@@ -271,6 +274,7 @@ func (p *pusher) readRevisions(ctx context.Context, id string, present map[strin
 					continue
 				}
 			}
+			present[name], lacksLiveLeaf = true, false
 			revision := &outgoingRevision{id: id, path: stored.BuildPath(leaf.ID), unpin: stored.PinAttachments(leaf), leaf: revtree.Leaf{
 				ID: leaf.ID, Deleted: leaf.Deleted, Body: slices.Clone(leaf.Body), Attachments: slices.Clone(leaf.Attachments),
 			}}

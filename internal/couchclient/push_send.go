@@ -23,7 +23,7 @@ func (p *pusher) sendRevisions(ctx context.Context, revisions []*outgoingRevisio
 	summarize := func(revision *outgoingRevision) leafSummary {
 		return leafSummary{revision.id, revision.leaf.ID.String(), revision.leaf.Deleted, len(revision.leaf.Attachments) > 0}
 	}
-	return copyLiveLeavesFirst(revisions, summarize, result, func(batch []*outgoingRevision) error { return p.sendBatch(ctx, batch, result) })
+	return copyLiveLeavesFirst(revisions, summarize, true, result, func(batch []*outgoingRevision) error { return p.sendBatch(ctx, batch, result) })
 }
 
 // sendBatch sends the revisions without attachments in one request, and then each of the others.
@@ -111,8 +111,7 @@ func (p *pusher) sendBulk(ctx context.Context, revisions []*outgoingRevision, re
 		if err := p.sendBulk(ctx, revisions[:len(revisions)/2], result); err != nil {
 			return err
 		}
-		// sendRevisions withholds a tombstone whose live leaf has failed in the first half.
-		return p.sendRevisions(ctx, revisions[len(revisions)/2:], result)
+		return p.sendBulk(ctx, revisions[len(revisions)/2:], result)
 	case err != nil:
 		return err
 	}

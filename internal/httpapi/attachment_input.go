@@ -42,8 +42,9 @@ func newStub(input *document.AttachmentInput) store.AttachmentStub {
 		// The digest covers CouchDB's encoded bytes, so it matches no stored attachment.
 		return store.AttachmentStub{Name: input.Name, RevisionPosition: input.RevisionPosition}
 	}
+	// Without att_encoding_info, CouchDB does not mark such a digest.
 	digest, _ := document.ParseDigest(input.Digest)
-	return store.AttachmentStub{Name: input.Name, MD5: digest}
+	return store.AttachmentStub{Name: input.Name, MD5: digest, ParentPosition: input.RevisionPosition}
 }
 
 func (h *documentWriter) storeBlob(input *document.AttachmentInput, content io.Reader) (revtree.Attachment, error) {

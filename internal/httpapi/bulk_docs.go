@@ -185,7 +185,7 @@ func (b *bulkRequest) addDocument(data jsontext.Value) error {
 	parsed, parseError := document.ParseValue(data)
 	var refusedRevision string
 	if parseError != nil {
-		if parsed.ID, refusedRevision = identifyRefusedDocument(data); !isRuleError(parseError) || parsed.ID == "" || refusedRevision == "" {
+		if parsed.ID, refusedRevision, parsed.Deleted = identifyRefusedDocument(data); !isRuleError(parseError) || parsed.ID == "" || refusedRevision == "" {
 			return parseError
 		}
 	}
@@ -253,14 +253,15 @@ func isRuleError(err error) bool {
 	return invalid != nil && invalid.ValidInCouchDB
 }
 
-// identifyRefusedDocument returns _id and _rev as they were sent, or "" for each that is not a string.
-func identifyRefusedDocument(data []byte) (id, revision string) {
+// identifyRefusedDocument returns _id and _rev as they were sent, or "" for each that is not a string, and _deleted.
+func identifyRefusedDocument(data []byte) (id, revision string, isDeleted bool) {
 	var identity struct {
 		ID       string `json:"_id"`
 		Revision string `json:"_rev"`
+		Deleted  any    `json:"_deleted"`
 	}
 	_ = json.Unmarshal(data, &identity)
-	return identity.ID, identity.Revision
+	return identity.ID, identity.Revision, identity.Deleted == true
 }
 
 func (b *bulkRequest) write() error {
@@ -268,6 +269,7 @@ func (b *bulkRequest) write() error {
 		return b.firstParseError
 	}
 	edits, written := make([]store.Edit, 0, len(b.entries)), make([]*bulkEntry, 0, len(b.entries))
+	failedWinners := b.listFailedWinners()
 	for _, entry := range b.entries {
 		if entry.local != nil || entry.result.Err != nil {
 			continue
@@ -278,7 +280,9 @@ func (b *bulkRequest) write() error {
 		if b.newEdits && edit.HasValidationFunction(&entry.edit) {
 			return edit.ErrValidationFunction
 		}
-		edits, written = append(edits, entry.edit), append(written, entry)
+		if entry.result.Err = failedWinners.CheckTombstone(&entry.edit); entry.result.Err == nil {
+			edits, written = append(edits, entry.edit), append(written, entry)
+		}
 	}
 	results, err := b.writer.newEditor().Write(edits)
 	if err != nil {
@@ -295,6 +299,18 @@ func (b *bulkRequest) write() error {
 		}
 	}
 	return nil
+}
+
+// listFailedWinners returns the live revisions that were refused before the write.
+func (b *bulkRequest) listFailedWinners() store.FailedWinners {
+	failed := store.FailedWinners{}
+	for _, entry := range b.entries {
+		if entry.result.Err != nil && !entry.edit.Deleted {
+			revision, _ := revtree.ParseRevisionID(cmp.Or(entry.refusedRevision, entry.edit.Parent.String())) // An invalid one is no tombstone's ancestor.
+			failed.AddFailure(entry.edit.ID, revision, entry.result.Err)
+		}
+	}
+	return failed
 }
 
 // writeBranches repeats as new branches the creations that conflict with a document that was reassigned away

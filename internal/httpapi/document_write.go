@@ -151,7 +151,7 @@ func (h *documentWriter) copyDocument() error {
 	if err != nil {
 		return err
 	}
-	destinationID, parent, err := parseDestination(h.request.Header.Get("Destination"))
+	destination, err := parseDestination(h.request.Header.Get("Destination"))
 	if err != nil {
 		return err
 	}
@@ -164,7 +164,7 @@ func (h *documentWriter) copyDocument() error {
 		if target, err = edit.CopyBody(d, leaf); err != nil {
 			return err
 		}
-		target.ID, target.Parent, target.Deleted = destinationID, parent, leaf.Deleted
+		target.ID, target.Parent, target.Deleted = destination.ID, destination.Revision, leaf.Deleted
 		for _, attachment := range leaf.Attachments {
 			h.cleanups = append(h.cleanups, h.handle.Database().Blobs().Protect(attachment.SHA256))
 			target.Attachments = append(target.Attachments, edit.CopyAttachment(attachment))
@@ -173,6 +173,13 @@ func (h *documentWriter) copyDocument() error {
 	})
 	if err != nil {
 		return err
+	}
+	if document.IsLocalID(destination.ID) {
+		if len(target.Attachments) > 0 {
+			return errLocalAttachments
+		}
+		destination.Body, destination.Deleted = target.Body, target.Deleted
+		return h.commitLocalDocument(&destination, http.StatusCreated)
 	}
 	for index, attachment := range target.Attachments {
 		if attachment.RequiresProof || h.handle.Database().Blobs().IsAbsent(attachment.SHA256) {
@@ -185,25 +192,32 @@ func (h *documentWriter) copyDocument() error {
 		}
 	}
 	revision, err := h.newEditor().Put(target)
-	return h.sendRevision(http.StatusCreated, destinationID, revision, err)
+	return h.sendRevision(http.StatusCreated, destination.ID, revision, err)
 }
 
 // parseDestination parses the Destination header of COPY: "id" or "id?rev=revision".
-func parseDestination(destination string) (id string, parent revtree.RevisionID, err error) {
+func parseDestination(destination string) (parsed document.Parsed, err error) {
 	if destination == "" {
-		return "", parent, newBadRequestError("Destination header is mandatory for COPY.")
+		return parsed, newBadRequestError("Destination header is mandatory for COPY.")
 	}
 	if strings.HasPrefix(destination, "http://") || strings.HasPrefix(destination, "https://") {
-		return "", parent, newBadRequestError("Destination URL must be relative.")
+		return parsed, newBadRequestError("Destination URL must be relative.")
 	}
 	escapedID, query, hasQuery := strings.Cut(destination, "?")
-	if id, err = url.PathUnescape(escapedID); err != nil {
-		return "", parent, newBadRequestError("Invalid percent-encoding in the Destination header.")
+	if parsed.ID, err = url.PathUnescape(escapedID); err != nil {
+		return parsed, newBadRequestError("Invalid percent-encoding in the Destination header.")
+	}
+	revision := strings.TrimPrefix(query, "rev=")
+	if document.IsLocalID(parsed.ID) {
+		if hasQuery {
+			parsed.LocalVersion, err = document.ParseLocalVersion(revision)
+		}
+		return parsed, err
 	}
 	if hasQuery {
-		if parent, err = document.ParseRevision(strings.TrimPrefix(query, "rev=")); err != nil {
-			return "", parent, err
+		if parsed.Revision, err = document.ParseRevision(revision); err != nil {
+			return parsed, err
 		}
 	}
-	return id, parent, document.ValidateID(id)
+	return parsed, document.ValidateID(parsed.ID)
 }

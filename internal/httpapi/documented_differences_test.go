@@ -2,21 +2,52 @@ package httpapi
 
 import "testing"
 
-func TestStubNeedsTheStoredDigestOrNone(t *testing.T) {
+// CouchDB's digest of a text attachment covers its gzip encoding, which the stub does not mention.
+func TestStubOfAnEditMatchesByItsRevisionPosition(t *testing.T) {
 	t.Parallel()
 	s := startTestServer(t)
 	s.putPath("order", `"_attachments":{"notes":{"data":"b2s="}},`, "a")
-	s.expect(412, "PUT", "/db/order?rev=1-a", `{"_attachments":{"notes":{"stub":true,"revpos":1,"digest":"`+formatDigest("compressed")+`"}}}`)
-	s.put("/db/order?rev=1-a", `{"_attachments":{"notes":{"stub":true,"revpos":1}}}`)
+	formatStub := func(position string) string {
+		return `"_attachments":{"notes":{"stub":true,` + position + `"digest":"` + formatDigest("compressed") + `"}}`
+	}
+	s.expect(412, "PUT", "/db/order?rev=1-a", "{"+formatStub(`"revpos":2,`)+"}")
+	s.expect(412, "PUT", "/db/order?rev=1-a", "{"+formatStub("")+"}")
+	// A replicated revision may have other content at that position, after a COPY.
+	s.expect(412, "PUT", "/db/order?new_edits=false", `{"_revisions":{"start":2,"ids":["b","a"]},`+formatStub(`"revpos":1,`)+"}")
+	revision := s.put("/db/order?rev=1-a", "{"+formatStub(`"revpos":1,`)+"}")
+	s.expect(201, "POST", "/db/_bulk_docs", `{"docs":[{"_id":"order","_rev":"`+revision+`",`+formatStub(`"revpos":1,`)+"}]}").check("*.ok", "true")
 	expectEqual(t, "attachment content", s.get("/db/order/notes").body, "ok")
 }
 
-func TestLocalDocumentIsNotCopiedOrDeletedWhileAbsent(t *testing.T) {
+func TestLocalDocumentIsTheSourceOrDestinationOfACopy(t *testing.T) {
 	t.Parallel()
 	s := startTestServer(t)
-	s.put("/db/order", "{}")
-	s.put("/db/_local/draft", "{}")
-	s.expect(405, "COPY", "/db/_local/draft", "", "Destination", "copy")
-	s.expect(400, "COPY", "/db/order", "", "Destination", "_local/copy")
-	s.expect(404, "PUT", "/db/_local/copy", `{"_deleted":true}`)
+	crew := s.withChannels("crew", "x")
+	crew.put("/db/_local/draft", `{"channels":["x"],"n":1}`)
+	crew.expect(201, "COPY", "/db/_local/draft", "", "Destination", "order")
+	crew.get("/db/_changes").check("results.*.id", "order")
+	crew.expect(409, "COPY", "/db/_local/draft", "", "Destination", "order")
+	crew.expect(201, "COPY", "/db/order", "", "Destination", "_local/first").check("rev", "0-1")
+	crew.expect(201, "COPY", "/db/_local/first", "", "Destination", "_local%2Fsecond?rev=0-5").check("rev", "0-6")
+	crew.get("/db/_local/second").check("n", "1")
+	crew.expect(404, "COPY", "/db/_local/draft?rev=0-9", "", "Destination", "other")
+	s.expect(404, "COPY", "/db/_local/draft", "", "Destination", "other")
+
+	crew.put("/db/_local/foreign", `{"channels":["y"]}`)
+	crew.expect(403, "COPY", "/db/_local/foreign", "", "Destination", "other")
+	crew.put("/db/_local/invalid", `{"channels":"x"}`)
+	crew.expect(400, "COPY", "/db/_local/invalid", "", "Destination", "other")
+	crew.expect(201, "COPY", "/db/_local/invalid", "", "Destination", "_local/other")
+	s.put("/db/secret", `{"channels":["y"],"_attachments":{"notes":{"data":"b2s="}}}`)
+	crew.expect(crew.send("GET", "/db/secret", "").status, "COPY", "/db/secret", "", "Destination", "_local/other")
+	s.expect(400, "COPY", "/db/secret", "", "Destination", "_local/other")
+}
+
+func TestTombstoneOfAnAbsentLocalDocumentIsAccepted(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t)
+	s.expect(200, "PUT", "/db/_local/absent", `{"_deleted":true}`).check("rev", "0-0")
+	s.expect(201, "POST", "/db", `{"_id":"_local/absent","_deleted":true}`).check("rev", "0-0")
+	s.expect(201, "POST", "/db/_bulk_docs", `{"docs":[{"_id":"_local/absent","_deleted":true}]}`).check("*.rev", "0-0")
+	s.expect(404, "DELETE", "/db/_local/absent", "")
 }

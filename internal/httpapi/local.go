@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"net/http"
 	"strconv"
@@ -11,6 +12,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/edit"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -81,7 +83,37 @@ func (h *documentWriter) putLocalDocument() error {
 			return err
 		}
 	}
+	if parsed.Deleted {
+		return h.commitLocalDocument(&parsed, http.StatusOK)
+	}
 	return h.commitLocalDocument(&parsed, http.StatusCreated)
+}
+
+func (h *documentWriter) copyLocalDocument() error {
+	destination, err := parseDestination(h.request.Header.Get("Destination"))
+	if err != nil {
+		return err
+	}
+	body, version, err := h.readLocalDocument()
+	if err != nil {
+		return err
+	}
+	if h.query.Has("rev") {
+		if requested, err := document.ParseLocalVersion(h.query.Get("rev")); err != nil || requested != version {
+			return cmp.Or[error](err, errMissing)
+		}
+	}
+	if document.IsLocalID(destination.ID) {
+		destination.Body = body
+		return h.commitLocalDocument(&destination, http.StatusCreated)
+	}
+	parsed, err := document.ParseReplicable(body)
+	if err != nil {
+		return err
+	}
+	parsed.ID, parsed.Revision = destination.ID, destination.Revision
+	revision, err := h.newEditor().Put(edit.Convert(&parsed))
+	return h.sendRevision(http.StatusCreated, parsed.ID, revision, err)
 }
 
 func (h *documentWriter) deleteLocalDocument() error {
@@ -117,7 +149,10 @@ func (h *documentWriter) writeLocalDocument(parsed *document.Parsed) (uint64, er
 	}
 	name := strings.TrimPrefix(parsed.ID, document.LocalPrefix)
 	if parsed.Deleted {
-		return 0, h.handle.DeleteLocal(name)
+		if err := h.handle.DeleteLocal(name); !errors.Is(err, store.ErrNotFound) {
+			return 0, err
+		}
+		return 0, nil
 	}
 	body := parsed.Body
 	if isCheckpoint(name, body) {

@@ -74,6 +74,7 @@ var couchDBInputs = map[string]routeInput{
 	"GET /{db}/_local/{id}":          {},
 	"PUT /{db}/_local/{id}":          {parameters: parameterTypes{"rev": textType}},
 	"DELETE /{db}/_local/{id}":       {},
+	"COPY /{db}/_local/{id}":         {parameters: parameterTypes{"rev": textType}},
 
 	"POST /{db}/_bulk_docs":    {parameters: parameterTypes{"new_edits": flagType, "w": integerType}},
 	"POST /{db}/_bulk_get":     {parameters: mergeParameters(leafParameters, parameterTypes{"routing": flagType})},

@@ -88,6 +88,7 @@ func ListRoutes() []Route {
 		{get, "/{db}/_local/{id}", database, bind((*documentReader).getLocalDocument), requireReady},
 		{put, "/{db}/_local/{id}", database, bind((*documentWriter).putLocalDocument), requireReady},
 		{remove, "/{db}/_local/{id}", database, bind((*documentWriter).deleteLocalDocument), requireReady},
+		{methodCopy, "/{db}/_local/{id}", database, bind((*documentWriter).copyLocalDocument), requireReady},
 
 		{post, "/{db}/_bulk_docs", database, bind((*documentWriter).postBulkDocuments), requireReady},
 		{post, "/{db}/_bulk_get", database, bind((*documentReader).postBulkGet), requireReady},

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/node/adhoc"
 	"github.com/portmere/coppice/internal/store"
@@ -117,4 +118,32 @@ func writeDocument(t *testing.T, n *node.Node, id string) {
 	results, err := database.WithAccess(store.FullAccess).Write([]store.Edit{{ID: id, Body: []byte("{}")}})
 	require.NoError(t, err)
 	require.NoError(t, results[0].Err)
+}
+
+func TestTombstoneIsWithheldWithAnInvalidWinner(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t)
+	crew := s.withChannels("crew", "x")
+	for _, test := range []struct{ id, members, kind string }{
+		{"channels", `"channels":"x"`, "forbidden"},
+		{"stub", `"channels":["x"],"_attachments":{"absent":{"stub":true}}`, "missing_stub"},
+		{"size", `"channels":["x"],"text":"` + strings.Repeat("x", document.MaxBodyBytes) + `"`, "forbidden"},
+	} {
+		s.putPath(test.id, `"channels":["x"],`, "b", "a")
+		formatRevision := func(hashes, members string) string {
+			return fmt.Sprintf(`{"_id":%q,"_rev":"%d-%c","_revisions":{"start":%[2]d,"ids":["%[4]s"]},%[5]s}`, test.id, len(hashes), hashes[0], strings.Join(strings.Split(hashes, ""), `","`), members)
+		}
+		sendRevisions := func(revisions ...string) testResponse {
+			return crew.expect(201, "POST", "/db/_bulk_docs", `{"new_edits":false,"docs":[`+strings.Join(revisions, ",")+"]}")
+		}
+		tombstone := formatRevision("tba", `"_deleted":true`)
+		sendRevisions(tombstone, formatRevision("ca", test.members)).check("*.error", test.kind+" "+test.kind)
+		s.get("/db/"+test.id).check("_rev", "2-b")
+		sendRevisions(tombstone, formatRevision("dca", `"channels":["x"]`)).check("*.error", "")
+		s.get("/db/"+test.id).check("_rev", "3-d")
+		s.get("/db/_conflicts").check("rows.*.id", "")
+		// A deletion does not wait for its own ancestor.
+		sendRevisions(formatRevision("edca", test.members), formatRevision("fedca", `"_deleted":true`)).check("*.rev", "4-e")
+		s.expect(404, "GET", "/db/"+test.id, "")
+	}
 }

@@ -116,7 +116,8 @@ func (h *Handle) deferRefusedEdits(edits []Edit, results []WriteResult) error {
 	var items []pinnedItem
 	refusedWinners := refusedLeaves{}
 	for _, index := range orderEdits(edits) {
-		if !errors.Is(results[index].Err, ErrForbidden) || errors.Is(results[index].Err, errRoutingRefused) || !h.mayBecomeAllowed(&edits[index]) {
+		if !errors.Is(results[index].Err, ErrForbidden) || errors.Is(results[index].Err, errRoutingRefused) ||
+			errors.Is(results[index].Err, errTombstoneWithheld) || !h.mayBecomeAllowed(&edits[index]) {
 			continue
 		}
 		refusedWinners.addEdit(&edits[index])

@@ -105,6 +105,8 @@ type AttachmentStub struct {
 	MD5  [16]byte
 	// RevisionPosition must match unless it is 0.
 	RevisionPosition uint64
+	// ParentPosition, unless 0, lets a new edit keep the parent's attachment of that position whatever its MD5.
+	ParentPosition uint64
 }
 
 // WriteResult is the outcome of one Edit.

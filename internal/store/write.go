@@ -44,7 +44,7 @@ func (h *Handle) applyEdits(edits []Edit, startSequence uint64, point *durabilit
 }
 
 func (h *Handle) applyEditsInOrder(edits []Edit, order []int, results []WriteResult, startSequence uint64, point *durabilityPoint) error {
-	refusedWinners := refusedLeaves{}
+	refusedWinners, failedWinners := refusedLeaves{}, FailedWinners{}
 	return h.database.updateInBatches(len(order), point,
 		func(position int) (string, int) { return edits[order[position]].ID, len(edits[order[position]].Body) },
 		func(t *transaction, position int) (loadError error) {
@@ -78,11 +78,15 @@ func (h *Handle) applyEditsInOrder(edits []Edit, order []int, results []WriteRes
 			switch {
 			case edit.Path == nil:
 				result.Err = applyWith(h)
+			case failedWinners.CheckTombstone(edit) != nil:
+				result.Err = failedWinners.CheckTombstone(edit)
 			case len(refusedWinners.listAwaited(edit)) > 0:
 				result.Err = errWinnerRefused
 			default:
 				if result.Err = h.tryFormerAccess(applyWith); errors.Is(result.Err, ErrForbidden) && h.mayBecomeAllowed(edit) {
 					refusedWinners.addEdit(edit)
+				} else if result.Err != nil && !edit.Deleted && len(edit.Path) > 0 {
+					failedWinners.AddFailure(edit.ID, edit.Path[0], result.Err)
 				}
 			}
 			return loadError
@@ -307,6 +311,9 @@ func buildAttachments(edit *Edit, generation uint64, ancestors, leaves []*revtre
 		attachment, found := FindStub(stub, ancestors)
 		if !found && stub.MD5 != [16]byte{} {
 			attachment, found = FindStub(stub, leaves)
+		}
+		if !found && edit.Path == nil && stub.ParentPosition != 0 {
+			attachment, found = FindStub(AttachmentStub{Name: stub.Name, RevisionPosition: stub.ParentPosition}, ancestors)
 		}
 		if !found {
 			return nil, fmt.Errorf("%w: no stored attachment matches the stub %q", ErrMissingAttachment, stub.Name)

@@ -38,7 +38,7 @@ var requiredLevels = map[level][]string{
 	},
 	levelGranted: {
 		"GET,POST /{db}", "GET /{db}/_revs_limit", "GET /{db}/_security", "POST /{db}/_ensure_full_commit",
-		"GET,PUT,DELETE,COPY /{db}/{id}", "GET,PUT,DELETE /{db}/{id}/{attachment}", "GET,PUT,DELETE /{db}/_local/{id}",
+		"GET,PUT,DELETE,COPY /{db}/{id}", "GET,PUT,DELETE /{db}/{id}/{attachment}", "GET,PUT,DELETE,COPY /{db}/_local/{id}",
 		"POST /{db}/_bulk_docs", "POST /{db}/_bulk_get", "POST /{db}/_revs_diff", "POST /{db}/_missing_revs",
 		"GET,POST /{db}/_changes", "GET,POST /{db}/_all_docs", "GET,POST /{db}/_design_docs",
 		"POST /{db}/_find", "POST /{db}/_explain", "GET /{db}/_index",
