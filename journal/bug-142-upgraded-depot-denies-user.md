@@ -14,4 +14,8 @@ which lists revisions. The hub's rewrite is dated just after what it replaces, s
 
 **Cost.** One report from each depot after the upgrade.
 
-**Left.** If both older hubs withdrew access concurrently, the later change still wins whole. Users that a restore lost before the upgrade stay on the depots until they are set and removed.
+**Second fix.** Users that a restore lost before the upgrade stayed on the depots, because they might have been a peer's. With the rule of
+[bug 199](bug-199-restored-hub-removes-user-of-peer.md), the hub removes them once each peer has delivered.
+
+**Left.** If both older hubs withdrew access concurrently, the later change still wins whole. A hub without peers that holds the key of another name, as after
+a renaming, voids nothing: that hub may still connect to it.

@@ -11,5 +11,4 @@
 **Test.** `TestUpgradedHubKeepsAUserChangeOfItsAbsentPeer`.
 
 **Cost.** A version that was lost before the upgrade is no longer voided if both hubs lost it, or if the only hub was renamed.
-
-**Left.** An unreproduced lead: after `override-recovery`, a restored hub may remove users that its absent peer still holds.
+[Bug 199](bug-199-restored-hub-removes-user-of-peer.md) has the general rule, which voids the former again.

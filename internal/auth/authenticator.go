@@ -96,13 +96,15 @@ type Authenticator struct {
 	reportedDepots  sync.Map
 	unreportedDepot atomic.Pointer[string]
 
-	// writeMutex serializes management operations and guards the next two fields. It is a channel because it
+	// writeMutex serializes management operations and guards the next three fields. It is a channel because it
 	// is held during fsync, for which a simulated clock must advance.
 	writeMutex      chan struct{}
 	signingKeys     []signingKey
 	hasRecordedLoss bool
+	isFirstCatchUp  bool
 	// lossTime is the value of lossTimeKey, or 0.
-	lossTime atomic.Int64
+	lossTime  atomic.Int64
+	peerCheck atomic.Pointer[PeerCheck]
 	// attestationSigner holds signingKeys[0] once that is published.
 	attestationSigner atomic.Pointer[AttestationSigner]
 

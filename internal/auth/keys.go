@@ -91,7 +91,8 @@ func (a *Authenticator) RotateKey() (keyID string, err error) {
 }
 
 // RevokeKey invalidates every token signed by a key of any hub. A hub that has lost records
-// accepts any well-formed keyID, because depots may hold keys that it lacks.
+// accepts any well-formed keyID, because depots may hold keys that it lacks. One that started
+// empty cannot tell whether it has, so it signs that revocation too, but returns ErrNotFound.
 func (a *Authenticator) RevokeKey(keyID string) error {
 	unlock, err := a.beginManagement()
 	if err != nil {
@@ -107,7 +108,10 @@ func (a *Authenticator) RevokeKey(keyID string) error {
 	}
 	var batch recordBatch
 	a.addSignedRevocation(&batch, keyPrefix+keyID, time.Now().UnixMilli())
-	return a.replica.commit(&batch)
+	if commitError := a.replica.commit(&batch); commitError != nil || !a.isFirstCatchUp {
+		return commitError
+	}
+	return fmt.Errorf("%w on this hub; check the id with `key list` on a depot, which revokes the key if it has it", err)
 }
 
 func (a *Authenticator) updateKey(keyID string, update func(*keyRecord)) error {

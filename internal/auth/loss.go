@@ -1,6 +1,8 @@
 package auth
 
 import (
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/portmere/coppice/internal/store"
@@ -18,25 +20,50 @@ const (
 	reportedLossPrefix = "auth/reported-loss/"
 )
 
+// isFirstCatchUpKey holds true if every recovery so far was a first catch-up, which is a loss only if a disk was replaced.
+const isFirstCatchUpKey = "auth/is-first-catch-up"
+
 // maxClockSkew bounds how far the clock of a restored hub is behind the one that dated a revocation.
 const maxClockSkew = time.Hour
 
-// updateLossTime loads a.lossTime. If DatabaseName is being recovered, it first stores the current time,
-// once in the life of the process. It requires writeMutex.
+// updateLossTime loads a.lossTime and a.isFirstCatchUp. If DatabaseName is being recovered, it first stores the current time,
+// once in the life of the process, and again if a first catch-up turns out to be a loss. It requires writeMutex.
 func (a *Authenticator) updateLossTime() error {
 	database := a.replica.handle.Load().Database()
-	if !a.hasRecordedLoss && database.NeedsRecovery() {
-		if err := database.PutMetadata(store.EncodeMetadata(lossTimeKey, time.Now().UnixMilli())); err != nil {
-			return err
+	lossTime := a.lossTime.Load()
+	_, timeError := database.DecodeMetadata(lossTimeKey, &lossTime)
+	_, flagError := database.DecodeMetadata(isFirstCatchUpKey, &a.isFirstCatchUp)
+	if err := errors.Join(timeError, flagError); err != nil {
+		return err
+	}
+	a.lossTime.Store(lossTime)
+	if !database.NeedsRecovery() || a.hasRecordedLoss && (!a.isFirstCatchUp || !database.HasLostData()) {
+		return nil
+	}
+	now, isFirstCatchUp := time.Now().UnixMilli(), !database.HasLostData() && (lossTime == 0 || a.isFirstCatchUp)
+	if err := database.PutMetadata(store.EncodeMetadata(lossTimeKey, now), store.EncodeMetadata(isFirstCatchUpKey, isFirstCatchUp)); err != nil {
+		return err
+	}
+	a.lossTime.Store(now)
+	a.hasRecordedLoss, a.isFirstCatchUp = true, isFirstCatchUp
+	return nil
+}
+
+// mayHaveLostKeys holds after a loss. A first catch-up is one only if it brought a key that this hub used with an
+// earlier disk. It requires writeMutex.
+func (a *Authenticator) mayHaveLostKeys() bool {
+	if !a.isFirstCatchUp {
+		return a.lossTime.Load() > 0
+	}
+	a.replica.mutex.RLock()
+	defer a.replica.mutex.RUnlock()
+	for id, key := range a.replica.keys {
+		if key.Issuer == a.options.NodeName && key.RetiredAt.IsZero() && !key.Revoked &&
+			!slices.ContainsFunc(a.signingKeys, func(own signingKey) bool { return own.id == id }) {
+			return true
 		}
-		a.hasRecordedLoss = true
 	}
-	var lossTime int64
-	isFound, err := database.DecodeMetadata(lossTimeKey, &lossTime)
-	if isFound && err == nil {
-		a.lossTime.Store(lossTime)
-	}
-	return err
+	return false
 }
 
 // recordUpgrade stores upgradeTimeKey, unless it is stored or no user needs it.
@@ -88,7 +115,10 @@ func (a *Authenticator) acceptLossReport(depotName string, page SignedRevocation
 	if page.IsLast {
 		entries = append(entries, store.EncodeMetadata(reportedLossPrefix+depotName, lossTime))
 	}
-	if err := a.supersedeLostUsers(page.Users, lossTime); err != nil || len(entries) == 0 {
+	if err := a.storeUnknownUsers(page.Users, lossTime); err != nil {
+		return err
+	}
+	if err := a.supersedeLostUsers(); err != nil || len(entries) == 0 {
 		return err
 	}
 	return a.replica.handle.Load().Database().PutMetadata(entries...)

@@ -4,7 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
+	"time"
+
+	"github.com/go-json-experiment/json"
 
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
@@ -16,6 +20,8 @@ import (
 const (
 	// returnedGrantsPrefix, in the metadata of DatabaseName, is followed by the digest of the Grants that are its value.
 	returnedGrantsPrefix = "auth/grants/"
+	// unknownUserPrefix is followed by the name and revision of the UserVersion that is its value.
+	unknownUserPrefix = "auth/unknown-user/"
 	// minDigestGrantBytes is below the size of any grants that a token replaces with their digest.
 	minDigestGrantBytes = MaxTokenBytes / 2
 )
@@ -156,31 +162,100 @@ func (r *replica) hasOtherIssuer(nodeName string) bool {
 	return false
 }
 
-// supersedeLostUsers writes this hub's state of each user of which a depot holds a lost version, such that it
-// prevails there, but not over a later change. It must follow that depot's signed revocations, and requires writeMutex.
-func (a *Authenticator) supersedeLostUsers(versions []UserVersion, lossTime int64) error {
-	if a.lossTime.Load() == 0 && a.replica.hasOtherIssuer(a.options.NodeName) {
-		return nil // Without a recorded loss, an unknown version may be a peer's confirmed change.
+// A PeerCheck returns a time before which every change of this hub's peers has arrived, or the zero time. hasPeers is false
+// if none is configured.
+type PeerCheck func() (deliveredUntil time.Time, hasPeers bool)
+
+// SetPeerCheck replaces the default, which states that there are no peers.
+func (a *Authenticator) SetPeerCheck(check PeerCheck) { a.peerCheck.Store(&check) }
+
+// findPeerCutoff returns the UpdatedAt up to which a version that this hub lacks is on no peer either.
+func (a *Authenticator) findPeerCutoff() int64 {
+	if check := a.peerCheck.Load(); check != nil {
+		if deliveredUntil, hasPeers := (*check)(); hasPeers {
+			return deliveredUntil.UnixMilli()
+		}
 	}
-	handle, lostTimes := a.replica.handle.Load(), map[string]int64{}
+	if a.lossTime.Load() == 0 && a.replica.hasOtherIssuer(a.options.NodeName) {
+		return math.MinInt64 // That hub may connect to this one.
+	}
+	return math.MaxInt64
+}
+
+func (a *Authenticator) isUserVersionKnown(version UserVersion) (isKnown bool, err error) {
+	err = a.replica.handle.Load().View(userPrefix+version.Name, func(d *store.Document) error {
+		isKnown = d.State.Contains(version.Revision)
+		return nil
+	})
+	if errors.Is(err, store.ErrNotFound) {
+		return false, nil
+	}
+	return isKnown, err
+}
+
+// storeUnknownUsers keeps the versions that precede lossTime and that this hub lacks, for supersedeLostUsers.
+func (a *Authenticator) storeUnknownUsers(versions []UserVersion, lossTime int64) error {
+	var entries []store.MetadataEntry
 	for _, version := range versions {
 		if err := ValidateName(version.Name); err != nil {
 			return fmt.Errorf("%w: users: %w", ErrInvalidRequest, err)
 		}
-		if version.IsRemoval && a.replica.getAccount(version.Name) == nil {
-			continue // Both deny the user, and a new removal would prevail over a peer's later version.
-		}
-		isKnown := false
-		if err := handle.View(userPrefix+version.Name, func(d *store.Document) error {
-			isKnown = d.State.Contains(version.Revision)
-			return nil
-		}); err != nil && !errors.Is(err, store.ErrNotFound) {
+		if isKnown, err := a.isUserVersionKnown(version); err != nil {
 			return err
-		}
-		if !isKnown && version.UpdatedAt <= lossTime {
-			lostTimes[version.Name] = max(lostTimes[version.Name], version.UpdatedAt)
+		} else if !isKnown && version.UpdatedAt <= lossTime {
+			entries = append(entries, store.EncodeMetadata(fmt.Sprint(unknownUserPrefix, version.Name, "/", version.Revision), version))
 		}
 	}
+	if len(entries) == 0 {
+		return nil
+	}
+	return a.replica.handle.Load().Database().PutMetadata(entries...)
+}
+
+// SupersedeLostUsers must follow each change of the result of the PeerCheck. It does nothing on a depot.
+func (a *Authenticator) SupersedeLostUsers() error {
+	if a.options.Role != RoleHub {
+		return nil
+	}
+	unlock, err := a.beginManagement()
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	return a.supersedeLostUsers()
+}
+
+// supersedeLostUsers decides each stored version that no peer can still deliver. It must follow the
+// signed revocations of the depot that reported the version, and requires writeMutex.
+func (a *Authenticator) supersedeLostUsers() error {
+	database, peerCutoff, lostTimes := a.replica.handle.Load().Database(), a.findPeerCutoff(), map[string]int64{}
+	var deletions []store.MetadataEntry
+	err := database.ScanMetadata(unknownUserPrefix, func(key string, value []byte) error {
+		var version UserVersion
+		if err := json.Unmarshal(value, &version); err != nil || version.UpdatedAt > peerCutoff {
+			return err
+		}
+		deletions = append(deletions, store.MetadataEntry{Key: key})
+		isKnown, err := a.isUserVersionKnown(version)
+		// If both deny the user, a new removal would only prevail over a peer's later version.
+		if !isKnown && (!version.IsRemoval || a.replica.getAccount(version.Name) != nil) {
+			lostTimes[version.Name] = max(lostTimes[version.Name], version.UpdatedAt)
+		}
+		return err
+	})
+	if err != nil || len(deletions) == 0 {
+		return err
+	}
+	if err := a.rewriteUsers(lostTimes); err != nil {
+		return err
+	}
+	return database.PutMetadata(deletions...)
+}
+
+// rewriteUsers writes this hub's state of each user such that it prevails over the versions up to its time
+// in lostTimes, but not over a later change. It requires writeMutex.
+func (a *Authenticator) rewriteUsers(lostTimes map[string]int64) error {
+	handle := a.replica.handle.Load()
 	var batch recordBatch
 	for _, name := range slices.Sorted(maps.Keys(lostTimes)) {
 		previous, err := readRecord[userRecord](handle, userPrefix+name)
@@ -193,8 +268,6 @@ func (a *Authenticator) supersedeLostUsers(versions []UserVersion, lossTime int6
 			continue
 		case a.replica.isUserActive(name, stored):
 			updated.Removed, updated.Salt, updated.PasswordHash, updated.Admin, updated.Grants = false, stored.Salt, stored.PasswordHash, stored.Admin, stored.Grants
-		case a.lossTime.Load() == 0:
-			continue // The version may be on its way from a peer.
 		}
 		a.addUserUpdate(&batch, name, previous, updated)
 		a.options.Logger.Warn("a depot holds a change of a user that this hub has lost; set the user again", "name", name, "removed", updated.Removed)

@@ -27,10 +27,13 @@ func TestUpgradedHubKeepsAUserChangeOfItsAbsentPeer(t *testing.T) {
 		userChange{password: oldPassword, channels: channels[:1], isOlderHub: true}.applyTo(t, peer)
 		replicateRecords(t, peer, hub)
 		userChange{channels: channels, isOlderHub: true}.applyTo(t, peer)
+		require.NoError(t, peer.PutUser(t.Context(), User{Name: "in-transit", Admin: true}, oldPassword))
 		upgraded := openAuthenticator(t, Options{NodeName: "hub-1", Store: hub.options.Store})
 		deliverLossReport(t, copyNode(t, peer, RoleDepot), upgraded)
 		replicateRecords(t, peer, upgraded)
 		requireOnlyPassword(t, upgraded, oldPassword, channels)
+		_, err := authenticateBasic(upgraded, "192.0.2.1:1", "in-transit", oldPassword)
+		require.NoError(t, err)
 	})
 }
 

@@ -74,7 +74,7 @@ func (a *Authenticator) AcceptSignedRevocations(sender *Principal, page SignedRe
 			continue
 		}
 		err := a.verifySignedRevocation(signedRevocation)
-		if errors.Is(err, errSignerUnknown) && lossTime > 0 && a.lossTime.Load() > 0 && signedRevocation.Before <= lossTime+maxClockSkew.Milliseconds() && isRevocableRecord(id) {
+		if errors.Is(err, errSignerUnknown) && lossTime > 0 && a.mayHaveLostKeys() && signedRevocation.Before <= lossTime+maxClockSkew.Milliseconds() && isRevocableRecord(id) {
 			if err = a.prepareSigningKeys(); err != nil {
 				return err
 			}

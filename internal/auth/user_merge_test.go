@@ -163,7 +163,7 @@ func TestUpgradedHubSupersedesAVersionThatAnEarlierRestoreLost(t *testing.T) {
 		userChange{password: oldPassword, channels: abc[:1]}.applyTo(t, hub)
 		restored := copyNode(t, hub, RoleHub)
 		userChange{channels: abc[:2], isOlderHub: true}.applyTo(t, hub)
-		require.NoError(t, hub.PutUser(t.Context(), User{Name: "in-transit", Admin: true}, oldPassword))
+		require.NoError(t, hub.PutUser(t.Context(), User{Name: "lost", Admin: true}, oldPassword))
 		depot := copyNode(t, hub, RoleDepot)
 		userChange{channels: abc, isOlderHub: true}.applyTo(t, restored)
 
@@ -176,8 +176,8 @@ func TestUpgradedHubSupersedesAVersionThatAnEarlierRestoreLost(t *testing.T) {
 		}))
 		replicateRecords(t, upgraded, depot)
 		requireOnlyPassword(t, depot, newPassword, abc)
-		// Without a loss, a user that the hub lacks may be a peer's.
-		_, err = authenticateBasic(depot, "192.0.2.1:1", "in-transit", oldPassword)
-		require.NoError(t, err)
+		// The only hub has no peer that could hold the user.
+		_, err = authenticateBasic(depot, "192.0.2.1:1", "lost", oldPassword)
+		require.ErrorIs(t, err, ErrWrongPassword)
 	})
 }

@@ -2,11 +2,14 @@ package node
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/portmere/coppice/internal/backoff"
 	"github.com/portmere/coppice/internal/node/readiness"
 	"github.com/portmere/coppice/internal/replicate"
+	"github.com/portmere/coppice/internal/store"
 )
 
 // signedRevocationTimeout bounds one attempt. The next one continues with what the hub still lacks.
@@ -64,5 +67,24 @@ func (n *Node) CheckDepotReports() {
 	// After an error, the wait ends by its timeout.
 	if isWaiting, err := authenticator.HasUnreportedDepot(); err == nil && !isWaiting {
 		g.reportEvent(readiness.DepotsReported{})
+	}
+}
+
+// checkPeerDelivery is the auth.PeerCheck. It asks the links of the other databases whether there are
+// peers, because that of authDatabase is absent while it is replaced.
+func (n *Node) checkPeerDelivery() (deliveredUntil time.Time, hasPeers bool) {
+	l := n.getLink(authDatabase)
+	if l == nil || slices.ContainsFunc(l.groups, func(group *serverGroup) bool { return !group.hasDeliveredRecords.Load() }) {
+		return time.Time{}, l != nil || len(n.Links()) > 0
+	}
+	return l.startTime, true
+}
+
+// supersedeLostUsers leaves a failure to the next delivery, report or start.
+func (n *Node) supersedeLostUsers() {
+	if authenticator := n.authenticator.Load(); authenticator != nil {
+		if err := authenticator.SupersedeLostUsers(); err != nil && !errors.Is(err, store.ErrClosed) {
+			n.logger.Warn("cannot supersede the changes of users that only depots hold", "error", err)
+		}
 	}
 }

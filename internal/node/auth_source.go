@@ -55,12 +55,14 @@ func (n *Node) AuthStatus() *AuthStatus {
 // SetAuthenticator lets the node sign and verify attestations, exchange revocations, and end the
 // sessions of credentials that it can no longer judge.
 func (n *Node) SetAuthenticator(authenticator *auth.Authenticator) {
+	authenticator.SetPeerCheck(n.checkPeerDelivery)
 	n.authenticator.Store(authenticator)
 	n.store.SetWithdrawalCheck(authenticator.IsWithdrawnAfter)
 	// The authenticator may have created authDatabase.
 	if err := n.refreshAuthLink(); err != nil {
 		n.logger.Error("cannot follow the system database", "database", authDatabase, "error", err)
 	}
+	n.supersedeLostUsers()
 	n.CheckDepotReports()
 }
 
@@ -94,6 +96,7 @@ func (n *Node) updateAuthLink() error {
 			n.deleteLink(authDatabase)
 			// If this fails, a later link refuses credentials until its first delivery.
 			_ = l.database.PutMetadata(store.MetadataEntry{Key: blockKey})
+			n.supersedeLostUsers()
 		}
 		return n.startUnlinkedAuthGate()
 	}

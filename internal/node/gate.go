@@ -118,7 +118,7 @@ func (g *gate) applyEvent(event readiness.Event) error {
 	actions := g.machine.Step(event)
 	var err error
 	for _, action := range actions {
-		err = errors.Join(err, g.storeAction(action))
+		err = errors.Join(err, g.storeAction(event, action))
 	}
 	if previous := g.verdict.Load(); previous.IsFollowing {
 		g.followedUntil.Store(new(time.Now()))
@@ -140,9 +140,12 @@ func (g *gate) reportEvent(event readiness.Event) {
 }
 
 // storeAction performs the actions that precede the publication of a verdict.
-func (g *gate) storeAction(action readiness.Action) error {
+func (g *gate) storeAction(event readiness.Event, action readiness.Action) error {
 	switch action := action.(type) {
 	case readiness.StoreRecovery:
+		if _, isRollback := event.(readiness.DiskRolledBack); isRollback {
+			return g.database.MarkRolledBack(getEpochStart(g.database))
+		}
 		return g.database.MarkIncomplete()
 	case readiness.RecordRollback:
 		return g.recordRollback()

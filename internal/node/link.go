@@ -79,6 +79,8 @@ type serverGroup struct {
 	continuous *serverGroup
 	// wakeups reaches the continuous client. Its channels are nil in the copy.
 	wakeups replicate.Wakeups
+	// hasDeliveredRecords tells that a session has pulled all of authDatabase since the link started.
+	hasDeliveredRecords atomic.Bool
 
 	connected bool
 	server    string

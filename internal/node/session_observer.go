@@ -196,6 +196,10 @@ func (o *sessionObserver) observeProgress(progress replicate.Progress) {
 	if err := l.completeBackfill(); err != nil {
 		l.node.logger.Warn("cannot store the end of the backfill", "database", l.settings.Database, "error", err)
 	}
+	if l.settings.Database == authDatabase && unapplied == "" {
+		l.groups[o.source].hasDeliveredRecords.Store(true)
+		l.node.supersedeLostUsers()
+	}
 	l.gate.reportEvent(session.delivery)
 }
 

@@ -3,6 +3,12 @@ package store
 // NeedsRecovery reports whether the database is known to lack changes that it once had.
 func (st *settingsStore) NeedsRecovery() bool { return st.settings.Load().NeedsRecovery }
 
+// HasLostData is NeedsRecovery, except after MarkIncomplete or a rebuild that has lost no document.
+func (st *settingsStore) HasLostData() bool {
+	stored := st.settings.Load()
+	return stored.NeedsRecovery && (stored.DamageScope == nil || len(stored.DamageScope.IDHashes) > 0)
+}
+
 // MarkIncomplete sets NeedsRecovery for a database that lacks documents, but has lost none.
 func (st *settingsStore) MarkIncomplete() error {
 	return st.updateSettings(func(s *settings) error {

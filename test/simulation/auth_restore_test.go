@@ -165,3 +165,75 @@ func TestDepotThatMissesTwoRestoresFollowsTheUsersOfItsHub(t *testing.T) {
 		}
 	})
 }
+
+func TestRestoredHubSupersedesNoUserBeforeEveryPeerHasDelivered(t *testing.T) {
+	const password = "first-password"
+	for peerState, expected := range map[string]string{"intact": "admin=true", "restored": "refused", "unlinked": "refused"} {
+		t.Run(peerState, func(t *testing.T) {
+			runAuthScenario(t, 2, func(t *testing.T, f *authFleet, depot *authServer) {
+				hub, peer := f.hubs[0], f.hubs[1]
+				hub.takeBackup()
+				peer.takeBackup()
+				require.NoError(t, peer.process.authenticator.PutUser(t.Context(), auth.User{Name: "clerk", Admin: true}, password))
+				time.Sleep(quietTime)
+				peer.losePower()
+				hub.restoreBackup()
+				require.NoError(t, hub.process.node.OverrideRecovery(databaseName))
+				time.Sleep(quietTime)
+				// The depot's report is not repeated after this restart.
+				hub.losePower()
+				hub.startProcess()
+				servers := f.servers
+				switch peerState {
+				case "intact":
+					peer.startProcess()
+				case "restored":
+					peer.restoreBackup()
+				case "unlinked":
+					require.NoError(t, hub.process.node.RemoveLink(databaseName))
+					servers = []*authServer{hub, depot}
+				}
+				time.Sleep(quietTime)
+				for _, server := range servers {
+					if description := server.describeUser("clerk", password); description != expected {
+						t.Errorf("the user is %s on %s, expected %s", description, server.name, expected)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestHubThatHasLostNothingConfirmsNoUnverifiableRevocation(t *testing.T) {
+	runAuthScenario(t, 2, func(t *testing.T, f *authFleet, _ *authServer) {
+		hub := f.hubs[1]
+		depotToken := f.requestToken(hub, "late-depot", auth.RoleDepot, time.Hour).Token
+		forged := fmt.Sprintf(`{"withdrawals":[{"record":"revocation:fleet","before_ms":%d,"key_id":"unknown","signature":""}],"last":true}`, time.Now().UnixMilli())
+		if status, reply := hub.sendRequest(depotToken, http.MethodPost, auth.SignedRevocationsPath, forged); status != http.StatusOK {
+			t.Fatalf("POST %s: %d %s", auth.SignedRevocationsPath, status, reply)
+		}
+		hub.requireReply(t, f.fleetToken, "GET /orders", http.StatusOK, "")
+		hub.requireReply(t, "", "DELETE /_keys/0123456789abcdef", http.StatusNotFound, "")
+	})
+}
+
+func TestHubWithAReplacedDiskAcceptsTheRevocationOfALostKey(t *testing.T) {
+	runAuthScenario(t, 2, func(t *testing.T, f *authFleet, depot *authServer) {
+		peer, hub := f.hubs[0], f.hubs[1]
+		peer.losePower()
+		time.Sleep(quietTime)
+		hub.requireReply(t, "", "POST /_keys", http.StatusCreated, "")
+		hub.requireReply(t, "", "POST /_keys", http.StatusCreated, "")
+		hub.requireReply(t, "", "DELETE /_credentials/fleet", http.StatusOK, "")
+		time.Sleep(quietTime)
+		depot.losePower()
+		hub.replaceDisk(nil)
+		peer.startProcess()
+		hub.startProcess()
+		time.Sleep(quietTime)
+		peer.losePower()
+		depot.startProcess()
+		time.Sleep(quietTime)
+		hub.requireReply(t, f.fleetToken, "GET /orders", http.StatusUnauthorized, "was revoked")
+	})
+}
