@@ -24,11 +24,7 @@ const (
 	kindHubMove
 )
 
-const (
-	serverIncrement = 256
-	// From lastServerNumber on, a server's move takes the next even number, so that the numbers last for 500,000 more.
-	lastServerNumber = revtree.MaxAssignmentNumber + 1 - 1<<20
-)
+const serverIncrement = 256
 
 // assign makes channels the current channel set of state. previous is the register that a move follows, or that is restated.
 func assign(state *revtree.State, channels []string, kind assignmentKind, previous *register) {
@@ -43,7 +39,7 @@ func assign(state *revtree.State, channels []string, kind assignmentKind, previo
 		}
 	case kind == kindDeviceMove && number/serverIncrement > previous.rank/serverIncrement:
 		rank = min((previous.rank|1)+1, previous.rank/serverIncrement*serverIncrement+serverIncrement-2)
-	case kind != kindDeviceMove && highest < lastServerNumber:
+	case kind != kindDeviceMove:
 		number = (highest/serverIncrement + 1) * serverIncrement
 		rank = number
 	}

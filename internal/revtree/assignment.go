@@ -2,17 +2,13 @@ package revtree
 
 import (
 	"slices"
-
-	"github.com/zeebo/xxh3"
+	"strconv"
+	"strings"
 )
 
-// The assignment register and the delete conflict counter are version vector entries under reserved writer
-// ids, which no leaf has as a dot. So they merge by maximum, are part of the digest, and pass through
-// nodes that do not interpret them. Each channel's entry is the number of its latest assignment.
+// The assignment register and the delete conflict counter are reserved numbers. Each channel's is the number of its latest assignment.
 // Package residency decides when they change; see journal/residency.md.
 const (
-	// MaxAssignmentNumber bounds Assignment.Number. Every release accepts such a counter without a checksum.
-	MaxAssignmentNumber = minCheckedCounter - 1
 	// UnassignedNumber is the entry of a channel that a leaf has named without being assigned it. Every assignment has a higher one.
 	UnassignedNumber = 1
 
@@ -24,9 +20,6 @@ const (
 
 	// entryFormerPrefix precedes a channel that had no entry at an assignment, whose number is the counter.
 	entryFormerPrefix = "\xffformer/"
-
-	// rankWriterPrefix is the high half of the writer id of each entry that holds a rank.
-	rankWriterPrefix = 0x72616e6b
 )
 
 // Assignment is the value of the register. The highest Number wins a merge, and equal ones unite.
@@ -38,23 +31,11 @@ type Assignment struct {
 	IsForced bool
 }
 
-// findReservedEntry returns the entry for name, whose Counter may be 0. It skips a writer id whose
-// counter a defective device has inflated.
-func (s VersionVector) findReservedEntry(name string) Dot {
-	const firstSeed = 0x6173736967
-	for seed := uint64(firstSeed); ; seed++ {
-		writer := WriterID(xxh3.HashStringSeed(name, seed))
-		if counter := s.Counter(writer); counter <= MaxAssignmentNumber {
-			return Dot{writer, counter}
-		}
-	}
-}
-
 // ReadAssignment returns the register of s, as far as it concerns the channels in channelHistory.
 func (s VersionVector) ReadAssignment(channelHistory []string) Assignment {
-	assignment := Assignment{Number: s.findReservedEntry(entryNoChannel).Counter}
+	assignment := Assignment{Number: s.getReservedNumber(entryNoChannel)}
 	for _, channel := range channelHistory {
-		switch number := s.findReservedEntry(channel).Counter; {
+		switch number := s.getReservedNumber(channel); {
 		case number < max(assignment.Number, UnassignedNumber+1):
 		case number > assignment.Number:
 			assignment.Number, assignment.Channels = number, []string{channel}
@@ -62,13 +43,13 @@ func (s VersionVector) ReadAssignment(channelHistory []string) Assignment {
 			assignment.Channels = append(assignment.Channels, channel)
 		}
 	}
-	assignment.IsForced = assignment.Number > 0 && s.findReservedEntry(entryForced).Counter == assignment.Number
+	assignment.IsForced = assignment.Number > 0 && s.getReservedNumber(entryForced) == assignment.Number
 	return assignment
 }
 
 // GetChannelNumber returns the number of the latest assignment of channel. It is 0 if the register has no entry for it.
 func (s VersionVector) GetChannelNumber(channel string) uint64 {
-	return s.findReservedEntry(channel).Counter
+	return s.getReservedNumber(channel)
 }
 
 // IncludesAssignment reports whether s has merged assignment, or a later one of the same channels.
@@ -80,22 +61,18 @@ func (s VersionVector) IncludesAssignment(assignment Assignment) bool {
 }
 
 // GetHubMoveNumber returns the number of the latest reassignment that was written on a hub, or 0.
-func (s VersionVector) GetHubMoveNumber() uint64 { return s.findReservedEntry(entryHubMove).Counter }
+func (s VersionVector) GetHubMoveNumber() uint64 { return s.getReservedNumber(entryHubMove) }
 
 // RaiseHubMoveNumber sets VersionVector.GetHubMoveNumber to number, unless it is higher.
-func (s *State) RaiseHubMoveNumber(number uint64) { s.raiseReservedEntry(entryHubMove, number) }
+func (s *State) RaiseHubMoveNumber(number uint64) { s.raiseReservedNumber(entryHubMove, number) }
 
-func computeRankWriter(assignment Assignment) WriterID {
-	hash := assignment.Number
-	for _, channel := range assignment.Channels {
-		hash = xxh3.HashStringSeed(channel, hash)
-	}
-	return WriterID(rankWriterPrefix<<32 | uint64(uint32(hash)))
+func formatRankName(assignment Assignment) string {
+	return auxiliaryPrefix + "rank/" + strconv.FormatUint(assignment.Number, 10) + "/" + strings.Join(assignment.Channels, "\xff")
 }
 
 // GetRank returns what State.RecordRank has stored for assignment, or else its number.
 func (s VersionVector) GetRank(assignment Assignment) uint64 {
-	if counter := s.Counter(computeRankWriter(assignment)); counter > 0 && counter <= assignment.Number {
+	if counter := s.getReservedNumber(formatRankName(assignment)); counter > 0 && counter <= assignment.Number {
 		return counter - 1
 	}
 	return assignment.Number
@@ -104,8 +81,7 @@ func (s VersionVector) GetRank(assignment Assignment) uint64 {
 // RecordRank stores the rank of assignment, if that is below its number.
 func (s *State) RecordRank(assignment Assignment, rank uint64) {
 	if rank < assignment.Number {
-		s.raiseVersionVector(VersionVector{{computeRankWriter(assignment), rank + 1}})
-		s.buildIndexIfWide()
+		s.raiseReservedNumber(formatRankName(assignment), rank+1)
 	}
 }
 
@@ -115,32 +91,27 @@ func (s *State) Assignment() Assignment { return s.versionVector.ReadAssignment(
 // Assignment returns the sender's register, as far as VersionVector has it.
 func (t *Transfer) Assignment() Assignment { return t.VersionVector().ReadAssignment(t.channelHistory) }
 
-func (s *State) raiseReservedEntry(name string, counter uint64) {
-	s.raiseVersionVector(VersionVector{{s.versionVector.findReservedEntry(name).Writer, min(counter, MaxAssignmentNumber)}})
-	s.buildIndexIfWide()
-}
-
 // Assign merges assignment into the register.
 func (s *State) Assign(assignment Assignment) {
 	for _, channel := range assignment.Channels {
-		s.raiseReservedEntry(channel, assignment.Number)
+		s.raiseReservedNumber(channel, assignment.Number)
 	}
 	if len(assignment.Channels) == 0 {
-		s.raiseReservedEntry(entryNoChannel, assignment.Number)
+		s.raiseReservedNumber(entryNoChannel, assignment.Number)
 	}
 	if assignment.IsForced {
-		s.raiseReservedEntry(entryForced, assignment.Number)
+		s.raiseReservedNumber(entryForced, assignment.Number)
 	}
 }
 
 // DeleteConflictCounter is odd from the merge of a deletion with a concurrent edit until its resolution.
 func (s *State) DeleteConflictCounter() uint64 {
-	return s.versionVector.findReservedEntry(entryDeleteConflict).Counter
+	return s.versionVector.getReservedNumber(entryDeleteConflict)
 }
 
 // RaiseDeleteConflictCounter sets DeleteConflictCounter to counter, unless it is higher.
 func (s *State) RaiseDeleteConflictCounter(counter uint64) {
-	s.raiseReservedEntry(entryDeleteConflict, counter)
+	s.raiseReservedNumber(entryDeleteConflict, counter)
 }
 
 // HasDeleteConflict reports whether a live leaf is concurrent with a deletion of the document, and no write has resolved that.
@@ -150,7 +121,7 @@ func (s *State) HasDeleteConflict() bool {
 
 // HasDeleteConflict is State.HasDeleteConflict for a sender with a live leaf.
 func (t *Transfer) HasDeleteConflict() bool {
-	return t.VersionVector().findReservedEntry(entryDeleteConflict).Counter%2 == 1
+	return t.VersionVector().getReservedNumber(entryDeleteConflict)%2 == 1
 }
 
 // IsConflicted reports whether the document has several live leaves or a delete conflict.
@@ -160,7 +131,7 @@ func (s *State) IsConflicted() bool { return s.liveLeafCount > 1 || s.HasDeleteC
 func (s *State) IsRoutedByWinner() bool {
 	isSoleWinner := s.liveLeafCount == 1 && !s.HasDeleteConflict() ||
 		s.liveLeafCount == 0 && len(s.branches) == 1 && len(s.branches[0].Channels) > 0
-	return isSoleWinner && (s.versionVector.findReservedEntry(entryForced).Counter == 0 || !s.Assignment().IsForced)
+	return isSoleWinner && (s.versionVector.getReservedNumber(entryForced) == 0 || !s.Assignment().IsForced)
 }
 
 // CurrentChannels returns the sorted channels whose subscribers hold and read the document. Without a
@@ -208,27 +179,4 @@ func (s *State) ListLeafChannelsWithin(allowed []string) (channels []string, has
 		}
 	}
 	return channels, hasLeaf
-}
-
-// ListWriterEntries returns a copy of the version vector without the reserved entries.
-func (s *State) ListWriterEntries() VersionVector {
-	return s.versionVector.listWriterEntries(s.channelHistory)
-}
-
-// ListWriterEntries is State.ListWriterEntries for the sender.
-func (t *Transfer) ListWriterEntries() VersionVector {
-	return t.VersionVector().listWriterEntries(t.channelHistory)
-}
-
-func (s VersionVector) listWriterEntries(channelHistory []string) VersionVector {
-	isReserved := make(map[Dot]bool)
-	for _, name := range slices.Concat(channelHistory, []string{entryNoChannel, entryForced, entryDeleteConflict, entryHubMove}) {
-		isReserved[s.findReservedEntry(name)] = true
-	}
-	for _, channel := range channelHistory {
-		isReserved[s.findReservedEntry(entryFormerPrefix+channel)] = true
-	}
-	return slices.DeleteFunc(slices.Clone(s), func(entry Dot) bool {
-		return isReserved[entry] || entry.Writer>>32 == rankWriterPrefix && entry.Counter <= MaxAssignmentNumber
-	})
 }

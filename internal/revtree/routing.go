@@ -69,8 +69,8 @@ func (s *State) MergeRouting(routing *Routing) {
 	s.ExtendChannelHistory(exported.channelHistory)
 	for _, name := range slices.Sorted(maps.Keys(entries)) {
 		if entries[name] > 0 {
-			s.raiseReservedEntry(name, entries[name])
-			exported.raiseReservedEntry(name, entries[name])
+			s.raiseReservedNumber(name, entries[name])
+			exported.raiseReservedNumber(name, entries[name])
 		}
 	}
 	if routing.Rank != nil {

@@ -35,7 +35,7 @@ func (t *Transfer) buildSenderState() *State {
 // nodes have created the same document id independently. It requires CompleteTransfer.
 func (s *State) IsRelated(t *Transfer) bool {
 	isShared := func(entry Dot) bool { return s.versionVector.Counter(entry.Writer) > 0 }
-	isSharedWriter := func(entry Dot) bool { return entry.Counter > MaxAssignmentNumber && isShared(entry) }
+	isSharedWriter := func(entry Dot) bool { return entry.Counter > maxReservedCounter && isShared(entry) }
 	// Only a writer of release 0.1.0 has counters as low as those of the reserved entries.
 	if len(t.sharedLeaves) > 0 || slices.ContainsFunc(t.VersionVector(), isSharedWriter) || slices.ContainsFunc(t.ListWriterEntries(), isShared) {
 		return true

@@ -13,7 +13,7 @@ func (s *State) MarkFormerChannels(number uint64) {
 		former = s.channelHistory[:min(len(s.channelHistory), 1)]
 	}
 	for _, channel := range former {
-		s.raiseReservedEntry(entryFormerPrefix+channel, number)
+		s.raiseReservedNumber(entryFormerPrefix+channel, number)
 	}
 }
 
@@ -21,7 +21,7 @@ func (s *State) MarkFormerChannels(number uint64) {
 func (s *State) MarkUnrecordedChannels() {
 	number := s.Assignment().Number
 	for _, channel := range s.versionVector.listUnrecordedChannels(s.channelHistory, number) {
-		s.raiseReservedEntry(entryFormerPrefix+channel, number)
+		s.raiseReservedNumber(entryFormerPrefix+channel, number)
 	}
 }
 
@@ -29,7 +29,7 @@ func (s *State) MarkUnrecordedChannels() {
 // Those of release 0.3.0 have none.
 func (s VersionVector) listChannelsWithoutEntry(channelHistory []string, number uint64) (channels []string, isMarked bool) {
 	for _, channel := range channelHistory {
-		mark := s.findReservedEntry(entryFormerPrefix + channel).Counter
+		mark := s.getReservedNumber(entryFormerPrefix + channel)
 		if isMarked = isMarked || mark == number; mark == 0 && s.GetChannelNumber(channel) == 0 {
 			channels = append(channels, channel)
 		}
