@@ -1,16 +1,17 @@
-# Bug 163: a migrated tombstone refuses an edit that keeps an ungranted channel
+# Bug 163: a migrated tombstone refused an edit that keeps an ungranted channel
 
 **Found by** the second tester of clients and connectors.
 
 **Symptom.** An order of a crew and the office arrived from CouchDB as a tombstone. The crew's offline edit was `forbidden`, and stayed pending until it expired.
 
-**Cause.** The tombstone adopts only channels that the sender reads and writes, so the edit counts as adding the office's.
+**Cause.** The tombstone adopts only channels that the sender reads and writes, so the edit counted as adding the office's. The server has no evidence that the order ever had it.
 
-**Fix.** None; the bug is open. The server has no evidence that the order ever had the second channel. The same request can come from a device that adds it.
+**Fix.** A revision that extends an unseen one is stored with such a channel as *unconfirmed* (`internal/store/adoption.go`). An unconfirmed channel permits no write, and a server
+restates the channels without it. It is confirmed by a holder with its grant, by a write with its grant that would make it current, or by a hub that has seen it before.
 
-**Tests.** `TestHolderOfAMigratedTombstoneUploadsAnEditWithAnUngrantedChannel` is expected to fail.
+**Tests.** `TestHolderOfAMigratedTombstoneUploadsAnEditWithAnUngrantedChannel`, `TestDeviceConfirmsNoChannelWithoutItsGrant`.
 
-**Cost.** None.
+**Cost.** The office reads the order only after such a write, for example the dispatcher's resolution. A server of an earlier release takes the channel for a confirmed one.
 
-**Rejected without a trial.** Adopting every named channel lets a device publish in any channel. Routing the edit to its granted channels alone only delays that:
-the other one enters the channel history, which the write rules trust. A fix needs a history entry that grants nothing, on every release that relays it.
+**Attempts that failed.** Adopting every named channel lets a device publish in any channel. A depot that confirmed what it had seen before never converged with a hub
+that had marked the channel, because it lacked the grant (seed 120000190).

@@ -2,16 +2,18 @@
 
 **Found by** the second tester of clients and connectors.
 
-**Symptom.** An order was reassigned and deleted in CouchDB. After the migration, the former crew synced its stale copy, and then received the new crew's offline edit.
+**Symptom.** An order was reassigned and deleted in CouchDB. After the migration, the former crew synced its stale copy or its edit, and then received the new crew's offline edit.
 
 **Cause.** The fix of bug 15 made the stale copy's channel current, and the delete conflict kept the current channels.
 
-**Fix.** When a document with only adopted channels gets its first live leaf, by a write or a merge, only the channels of the live leaves stay current.
+**Fix.** The first adoption marks the tombstone as *unrouted* (`internal/residency/unrouted.go`). The live leaf that forks last from its path routes the document, whoever uploads it,
+until a server moves the document. The rank of that fork replicates, so two hubs agree.
 
-**Tests.** `TestAdoptedChannelDoesNotReadAnotherChannelsEdit`.
+**Tests.** `TestAdoptedChannelDoesNotReadAnotherChannelsEdit`, `TestFormerHolderThatEditsAMigratedTombstoneFirstReadsNoLaterEdit`, `TestHubsAgreeOnTheLastHolderOfAMigratedTombstone`,
+`TestServersMoveOfAMigratedTombstoneHoldsAgainstALaterFork`.
 
-**Cost.** None.
+**Cost.** Up to four version vector entries. Until the later edit arrives, the former crew holds the order with its own edit, as it would in CouchDB.
 
-**Open.** If the former crew's edit arrives first, the order stays with that crew, which also reads later edits of a crew that had adopted the tombstone.
-`TestFormerHolderThatEditsAMigratedTombstoneFirstReadsNoLaterEdit` is expected to fail. Ranking adoptions by the generation of the shared revision is untried.
-The fix of bug 15 stays, because without it both edits are lost.
+**Attempts that failed.** Routing by the first live leaf failed if that was the former crew's. Comparing with any tombstone lets the former crew's own deletion raise its rank.
+
+**Limit.** A modified device that has read the tombstone's path can claim a later fork. No node has evidence against that.

@@ -15,4 +15,5 @@ Only a tombstone without content gets a substitute channel. That channel is mark
 
 **Cost.** The deletion of a mistyped document with a body is refused, and must be discarded.
 
-**Left.** During the partition the carrier's crew sees the id and the empty tombstone, and its channel stays in the history, which permits writes but no reads.
+The substitute is also [unconfirmed](bug-163-migrated-tombstone-with-two-channels.md), so it permits no write once a real channel is known. The simulation now expects that refusal (seed 120001982).
+During the partition the carrier's crew still receives the empty tombstone. That reveals only an id which one of its own devices holds, and it could create that id at this hub anyway.

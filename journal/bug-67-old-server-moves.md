@@ -15,6 +15,7 @@ Recording the assigning revision in the register could tell the first apart, and
 The rule that [bug 68](bug-68-old-tablet-moves.md) has for a sole leaf was not extended to servers, because they store a former holder's write unchecked.
 `TestOldServerReturnsADocumentDuringADeleteConflict` is expected to fail.
 
-A tester of this fix found that it misroutes one case that 0.3.0 had right. A tombstone names no channel, so a document that an old server has deleted goes to the channels that
-are new since the assignment, even if the server had moved it back or had only added them. A plain move and a deletion leave the same state, and that case was kept as the
-likelier one. Routing to both would show each crew the other's edit. `TestOldServerDeletesADocumentAfterAnInterimMove` is expected to fail.
+A tester of this fix found that it misrouted one case that 0.3.0 had right. A tombstone names no channel, so a document that an old server had deleted went to the channels that
+are new since the assignment, even if the server had moved it back or had only added them. A plain move and a deletion leave the same state, so no rule can route the tombstone itself.
+It is now [unrouted](bug-169-former-crew-adopts-tombstone.md), and the edit that forks last from its path decides. An edit in the former channels that does not extend the tombstone's
+parent proves nothing, and no crew reads it until a later edit or a resolution. The three scenarios from "An old hub moves a dispatched document away and back" on show that.

@@ -18,5 +18,6 @@ The edit stays on the tablet and is listed as refused, until the tablet reaches 
 
 **Test.** `TestDepotWithAnotherCreationAcceptsARoamingEdit` is expected to fail.
 
-**Related.** In simulation seed 110006665 the order is reversed: a depot forwards a roaming tablet's creation, and then joins it with a reassignment that the hubs have lost.
-The hub refuses both. In that fleet of base protocol nodes, the tablet that holds the reassignment did not try a hub.
+**Related.** In simulation seed 110006665 the order is reversed: a depot forwards a roaming tablet's creation, and then joined it with a reassignment that the hubs have lost.
+The hub refused both. A depot now refuses a device's document while it forwards another creation of the id, so the device tries its next server:
+`TestDepotJoinsNoClientsDocumentWithAForwardedCreation`. The simulation's defective device, whose leaves are creations, accepts that refusal.

@@ -6,17 +6,78 @@ import (
 	"github.com/portmere/coppice/internal/revtree"
 )
 
-// AdoptChannels routes to channels a deleted document whose live revisions no node has seen, and
-// reports whether that changed state. Adopted channels are unassigned, which admits those of a further holder.
+// A stock peer does not tell the channels of superseded revisions. A sender that shows the id of such a revision has
+// held it, and so its channels join the history.
+
+// RecordUnseenRevisions follows the addition of leaf by a trusted stock peer. The state had its ancestors up to sharedGeneration.
+func RecordUnseenRevisions(state *revtree.State, leaf *revtree.Leaf, sharedGeneration uint64) {
+	switch generation := leaf.ID.Generation(); {
+	case generation <= sharedGeneration+1:
+	case leaf.Deleted && len(state.ChannelHistory()) == 0:
+		state.RaiseUnseenGeneration(generation)
+	default:
+		state.RaiseUnseenGeneration(generation - 1)
+	}
+}
+
+// lacksAllChannels reports whether state is a deleted document whose live revisions no node has seen.
+func lacksAllChannels(state *revtree.State) bool {
+	return state.LeafCount() > 0 && state.LiveLeafCount() == 0 && len(state.ChannelHistory()) == 0 &&
+		(state.GetUnseenGeneration() >= state.MaxGeneration() || !hasSupersededEdit(state))
+}
+
+// SharesUnseenRevision reports whether the newest revision of path that state contains may have had channels outside its history.
+func SharesUnseenRevision(state *revtree.State, path []revtree.RevisionID) bool {
+	generation := state.FindSharedGeneration(path)
+	return generation > 0 && (generation <= state.GetUnseenGeneration() || lacksAllChannels(state))
+}
+
+// AdoptChannels makes channels confirmed members of the history, and reports whether that changed state. They become
+// current only in a deleted document whose channels are all adopted, until it has a live leaf.
 func AdoptChannels(state *revtree.State, channels []string) bool {
-	history, versionVector := state.ChannelHistory(), state.VersionVector()
-	added := revtree.SubtractChannels(channels, history)
-	if state.LeafCount() == 0 || state.LiveLeafCount() > 0 || state.Assignment().Number > 0 ||
-		len(added) == 0 || len(history)+len(added) > revtree.MaxChannelHistory || len(history) == 0 && hasSupersededEdit(state) ||
-		slices.ContainsFunc(history, func(channel string) bool { return versionVector.GetChannelNumber(channel) != revtree.UnassignedNumber }) {
+	s, previousDigest := takeSnapshot(state), state.Digest()
+	added := revtree.SubtractChannels(channels, s.history)
+	if len(channels) == 0 || len(s.history)+len(added) > revtree.MaxChannelHistory {
 		return false
 	}
-	state.ExtendChannelHistory(added)
-	state.Assign(revtree.Assignment{Number: revtree.UnassignedNumber, Channels: added})
-	return true
+	if lacksAllChannels(state) {
+		state.RaiseUnseenGeneration(state.MaxGeneration())
+		state.OpenUnroutedDeletion(listTombstones(state.Leaves()))
+	}
+	state.ConfirmChannels(channels)
+	if len(added) > 0 {
+		state.ExtendChannelHistory(added)
+		state.Assign(revtree.Assignment{Number: revtree.UnassignedNumber, Channels: added})
+	}
+	if deletion := state.VersionVector().ReadUnroutedDeletion(); deletion.Number == 0 || deletion.ForkRank > 0 {
+		s.keepCurrentChannels(state)
+	}
+	return state.Digest() != previousDigest
+}
+
+// WithholdUnconfirmedChannels follows Finish on a server. A new channel that isGranted refuses becomes unconfirmed.
+// Such a channel is not current until a mutation for which mayConfirm accepts it would make it so.
+func (s *snapshot) WithholdUnconfirmedChannels(state *revtree.State, isHub bool, isGranted, mayConfirm func(channel string) bool) {
+	if s.leafCount == 0 {
+		return
+	}
+	state.MarkUnconfirmedChannels(slices.DeleteFunc(s.listNewChannels(state), isGranted))
+	if len(state.ListUnconfirmedChannels()) == 0 {
+		return
+	}
+	if isHub { // Another node's mark does not outweigh what a hub has seen.
+		state.ConfirmChannels(revtree.SubtractChannels(s.history, s.unconfirmedChannels))
+	}
+	current := state.CurrentChannels()
+	if state.LiveLeafCount() > 0 {
+		state.ConfirmChannels(slices.DeleteFunc(slices.Clone(current), func(channel string) bool { return !mayConfirm(channel) }))
+	}
+	remaining := revtree.SubtractChannels(current, state.ListUnconfirmedChannels())
+	if len(remaining) == 0 && len(current) > 0 {
+		remaining = s.currentChannels
+	}
+	if !slices.Equal(remaining, current) {
+		previous := readRegister(state.VersionVector(), state.ChannelHistory())
+		assign(state, remaining, kindRestatement, &previous)
+	}
 }

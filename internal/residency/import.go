@@ -14,6 +14,9 @@ func (w *Write) FinishImport(state *revtree.State, id revtree.RevisionID, routin
 		w.DetectDeleteConflict(state, id, w.liveLeafCount == 0, true)
 	}
 	state.MergeRouting(routing)
+	if routing.Unrouted != nil {
+		state.MarkUnroutedTombstone(id)
+	}
 	leaf := state.Leaf(id)
 	if isNew && leaf != nil && !slices.Equal(leaf.Channels, routing.LeafChannels) && (!leaf.Deleted || len(leaf.Channels) > 0) {
 		recordMove(state, leaf.Channels, w.getMoveKind())

@@ -109,7 +109,7 @@ func BeginMerge(state *revtree.State, transfer *revtree.Transfer, link Link) (Me
 	}
 	m.mayHideDeletion = link.IsEarlierRelease && len(m.newTombstones) == 1
 	m.decideCreations(state, link)
-	m.keepsCurrentChannels = m.creations == creationStoredHolds
+	m.keepsCurrentChannels = m.creations == creationStoredHolds || m.hasEarlierFork()
 	m.unrecordedChannels = m.listUnrecordedChannels(state, link.IsOldDevice)
 	if m.isUpstream {
 		return m, nil
@@ -189,7 +189,7 @@ func listConcurrentDeletions(state *revtree.State, transfer *revtree.Transfer) (
 	}
 	if !transfer.HasLiveLeaf() || transfer.HasDeleteConflict() {
 		for leaf := range transfer.Leaves() {
-			if leaf.Deleted && state.Leaf(leaf.ID) == nil {
+			if leaf.Deleted && (state.Leaf(leaf.ID) == nil || !state.VersionVector().CoversAny(leaf.Dots)) {
 				deletions = append(deletions, leaf.ID)
 			}
 		}
@@ -210,6 +210,7 @@ func (m *Merge) Finish(state *revtree.State) {
 	m.routeMergedState(state)
 	m.recordWinnersMove(state)
 	m.recordStoredMove(state)
+	m.finishUnroutedDeletion(state)
 	if m.isRelated || !isEqualAssignment(state.Assignment(), m.received.Assignment) && m.creations != creationReceivedHolds {
 		// Otherwise the new channels are the former ones of the creation that holds.
 		markUnassignedChannels(state, m.listNewChannels(state))

@@ -225,11 +225,6 @@ func TestOldTabletsMoveYieldsToAHubsThatItHasPulled(t *testing.T) {
 	runScenarios(t, "testdata/open/old_tablet_concurrent_move.txt", 0, 0)
 }
 
-func TestOldServerDeletesADocumentAfterAnInterimMove(t *testing.T) {
-	knownbug.ExpectFailure(t, 67, "expect hub b: actual [c]")
-	runScenarios(t, "testdata/open/old_server_interim_channel.txt", 0, 0)
-}
-
 func runScenarios(t *testing.T, pattern string, ancestorCount, revsLimit int) {
 	paths, err := filepath.Glob(pattern)
 	if len(paths) == 0 {

@@ -15,8 +15,10 @@ type snapshot struct {
 	isSoleLeafOverridden bool
 	soleLeafChannels     []string
 	stored               register
-	// isAdopted is set for a deleted document that has all its channels from AdoptChannels.
-	isAdopted bool
+	unconfirmedChannels  []string
+	unrouted             revtree.UnroutedDeletion
+	// unrecordedTombstones are the leaves of a document that a node without the register has moved and deleted.
+	unrecordedTombstones []revtree.RevisionID
 }
 
 func takeSnapshot(state *revtree.State) snapshot {
@@ -28,9 +30,10 @@ func takeSnapshot(state *revtree.State) snapshot {
 	if s.isSoleLeafOverridden = s.liveLeafCount == 1 && s.stored.Number > 0 && !state.IsRoutedByWinner(); s.isSoleLeafOverridden {
 		s.soleLeafChannels = state.Winner().Channels
 	}
-	s.isAdopted = s.liveLeafCount == 0 && s.stored.Number == 0 && len(s.history) > 0 && !slices.ContainsFunc(s.history, func(channel string) bool {
-		return s.stored.versionVector.GetChannelNumber(channel) != revtree.UnassignedNumber
-	})
+	s.unconfirmedChannels, s.unrouted = state.ListUnconfirmedChannels(), state.VersionVector().ReadUnroutedDeletion()
+	if s.liveLeafCount == 0 && state.HasUnrecordedMove() {
+		s.unrecordedTombstones = listTombstones(state.Leaves())
+	}
 	return s
 }
 
@@ -46,10 +49,6 @@ func (s *snapshot) keepCurrentChannels(state *revtree.State) {
 
 // reassign makes channels the current channel set of state.
 func (s *snapshot) reassign(state *revtree.State, channels []string, kind assignmentKind) {
-	// An adopted channel may be a former one, so it stays current only if a live leaf names it.
-	if s.isAdopted && state.LiveLeafCount() > 0 && !containsAll(state.LeafChannels(), channels) {
-		return
-	}
 	if !slices.Equal(channels, s.currentChannels) {
 		recordMove(state, channels, kind)
 	} else if !slices.Equal(channels, state.CurrentChannels()) {

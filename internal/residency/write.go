@@ -113,6 +113,7 @@ func (w *Write) Finish(state *revtree.State, id revtree.RevisionID) {
 	default:
 		w.reassign(state, leaf.Channels, w.getMoveKind())
 	}
+	w.finishUnroutedDeletion(state)
 	markUnassignedChannels(state, w.listNewChannels(state))
 }
 
@@ -129,12 +130,15 @@ func (w *Write) FinishResolution(state *revtree.State, id revtree.RevisionID) {
 	} else {
 		w.reassign(state, leaf.Channels, w.getMoveKind())
 	}
+	w.finishUnroutedDeletion(state)
 }
 
 // routeNewBranch handles a revision from a stock peer, which does not tell whether its branch has
 // changed channels. A channel that is new to the document joins the current channel set; a former one does not.
 func (w *Write) routeNewBranch(state *revtree.State, leaf *revtree.Leaf) {
 	switch {
+	case w.unrouted.Number > 0 && state.FindLatestFork().Rank > 0:
+		w.keepCurrentChannels(state) // finishUnroutedDeletion decides.
 	case w.liveLeafCount == 0 && state.IsRoutedByWinner():
 		w.reassign(state, leaf.Channels, w.getMoveKind())
 	case containsAll(w.history, leaf.Channels), leaf.Deleted && state.LiveLeafCount() > 0:

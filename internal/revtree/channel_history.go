@@ -16,10 +16,13 @@ func (t *Transfer) OmitSupersededChannels(shouldOmit func(channel string) bool) 
 	})
 }
 
-// AddSubstituteChannel adds channel to the history of t as never assigned. It routes the deleted document only while that has no other.
+// AddSubstituteChannel adds channel to the history of t as unconfirmed and never assigned. It routes the deleted document only while that has no other.
 func (t *Transfer) AddSubstituteChannel(channel string) {
 	t.channelHistory = UnionChannels(t.channelHistory, []string{channel})
-	t.versionVector = t.versionVector.Union(VersionVector{{t.versionVector.findReservedEntry(channel).Writer, UnassignedNumber}})
+	marked := State{versionVector: slices.Clone(t.versionVector)}
+	marked.Assign(Assignment{Number: UnassignedNumber, Channels: []string{channel}})
+	marked.MarkUnconfirmedChannels([]string{channel})
+	t.versionVector = marked.versionVector
 }
 
 // HasContent reports whether a leaf of t has an attachment or a member, or lacks its body.

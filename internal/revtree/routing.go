@@ -10,17 +10,6 @@ func (s *State) ExtendChannelHistory(channels []string) {
 	s.channelHistory = UnionChannels(s.channelHistory, channels)
 }
 
-// SharesRevision reports whether s contains a revision on a path that t carries.
-func (t *Transfer) SharesRevision(s *State) bool {
-	for index := range t.branches {
-		p := t.branches[index].getPath()
-		if slices.ContainsFunc(p.appendAncestorIDs([]RevisionID{p.tip}), s.Contains) {
-			return true
-		}
-	}
-	return false
-}
-
 // Routing holds the channel history and the reserved entries of a document, for an export of one of its leaves.
 type Routing struct {
 	// ChannelNumbers has each channel of the history, with its entry in the register or 0.
@@ -31,6 +20,10 @@ type Routing struct {
 	DeleteConflictCounter uint64            `json:"delete_conflict,omitzero"`
 	// Rank is that of the assignment, if it is below its number.
 	Rank *uint64 `json:"rank,omitzero"`
+	// UnseenGeneration and UnconfirmedChannels are those of the State, and Unrouted is set on the tombstone of an open UnroutedDeletion.
+	UnseenGeneration    uint64            `json:"unseen,omitzero"`
+	UnconfirmedChannels []string          `json:"unconfirmed,omitempty"`
+	Unrouted            *UnroutedDeletion `json:"unrouted,omitzero"`
 	// LeafChannels are those of the exported leaf. Others show that an edit of the export has moved the document.
 	LeafChannels []string `json:"leaf,omitempty"`
 	// Ancestry is nil unless a path of the document is pruned.
@@ -42,7 +35,11 @@ func (s *State) ExportRouting(leaf *Leaf, isIncluded func(channel string) bool) 
 	routing := &Routing{
 		ChannelNumbers: map[string]uint64{}, LeafChannels: leaf.Channels, DeleteConflictCounter: s.DeleteConflictCounter(),
 		NoChannelNumber: s.versionVector.GetChannelNumber(entryNoChannel), ForcedNumber: s.versionVector.GetChannelNumber(entryForced),
-		HubMoveNumber: s.versionVector.GetHubMoveNumber(),
+		HubMoveNumber: s.versionVector.GetHubMoveNumber(), UnseenGeneration: s.GetUnseenGeneration(),
+		UnconfirmedChannels: slices.DeleteFunc(s.ListUnconfirmedChannels(), func(channel string) bool { return !isIncluded(channel) }),
+	}
+	if deletion := s.versionVector.ReadUnroutedDeletion(); deletion.Number > 0 && s.isUnroutedTombstone(leaf.ID) {
+		routing.Unrouted = &deletion
 	}
 	if assignment := s.Assignment(); s.versionVector.GetRank(assignment) < assignment.Number {
 		routing.Rank = new(s.versionVector.GetRank(assignment))
@@ -63,7 +60,10 @@ func (s *State) MergeRouting(routing *Routing) {
 	exported := State{channelHistory: routing.ListHistory()}
 	entries := map[string]uint64{
 		entryNoChannel: routing.NoChannelNumber, entryForced: routing.ForcedNumber,
-		entryHubMove: routing.HubMoveNumber, entryDeleteConflict: routing.DeleteConflictCounter,
+		entryHubMove: routing.HubMoveNumber, entryDeleteConflict: routing.DeleteConflictCounter, entryUnseenGeneration: routing.UnseenGeneration,
+	}
+	if deletion := routing.Unrouted; deletion != nil {
+		entries[entryUnroutedDeletion], entries[formatForkRankName(deletion.Number)] = deletion.Number, deletion.ForkRank
 	}
 	maps.Copy(entries, routing.ChannelNumbers)
 	s.ExtendChannelHistory(exported.channelHistory)
@@ -73,6 +73,10 @@ func (s *State) MergeRouting(routing *Routing) {
 			exported.raiseReservedNumber(name, entries[name])
 		}
 	}
+	s.MarkUnconfirmedChannels(slices.DeleteFunc(slices.Clone(routing.UnconfirmedChannels), func(channel string) bool {
+		_, isInHistory := routing.ChannelNumbers[channel]
+		return !isInHistory
+	}))
 	if routing.Rank != nil {
 		s.RecordRank(exported.Assignment(), *routing.Rank)
 	}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/portmere/coppice/internal/residency"
@@ -9,72 +10,147 @@ import (
 	"github.com/portmere/coppice/internal/store/layout"
 )
 
-// A document that arrives from a stock peer as a tombstone has no channels, so the write rules would refuse all its
-// holders. A sender that shows one of its revision ids has held it, and may supply channels as for a new document.
+// The channel history of a migrated document lacks the channels of its earlier revisions, so the write rules would refuse
+// their holders. A sender that shows the id of one has held it. Its channels are adopted, and its revision is judged again.
+// Any other channel that the revision names is stored as unconfirmed, and grants nothing.
 
-// adoptChannels adds to such a document those of channels that h reads and writes, and reports whether it added one.
-func (h *Handle) adoptChannels(id string, channels []string, sharesRevision func(*revtree.State) bool, point *durabilityPoint) (isAdopted bool, err error) {
-	channels = slices.DeleteFunc(slices.Clone(channels), func(channel string) bool {
-		return !h.read.Contains([]byte(channel)) || !h.write.Contains([]byte(channel))
-	})
-	if len(channels) == 0 || validateChannels(channels) != nil {
+// withUnconfirmedChannels returns a Handle that may add channels without their write grant, as unconfirmed ones.
+func (h *Handle) withUnconfirmedChannels() *Handle {
+	lenient := *h
+	lenient.addsUnconfirmedChannels = true
+	return &lenient
+}
+
+// adoptChannels adds to the history of id those of channels that h reads and writes, if one of paths proves that h has held
+// the document. It reports whether it does.
+func (h *Handle) adoptChannels(id string, channels []string, paths [][]revtree.RevisionID, point *durabilityPoint) (isHolder bool, err error) {
+	if validateChannels(channels) != nil {
 		return false, nil
 	}
 	err = h.database.update([]string{id}, point, func(t *transaction) error {
 		c := t.byID[id]
-		if !c.previous.IsVisible() || c.previous.Flags&layout.FlagDeleted == 0 {
+		if !c.previous.IsVisible() {
 			return nil
 		}
 		if err := t.load(c); err != nil || c.loadError != nil {
 			return err
 		}
-		if isAdopted = sharesRevision(c.state) && residency.AdoptChannels(c.state, channels); isAdopted {
-			t.noteOwnEdit(c, revtree.Result{Changed: true})
+		isHolder = slices.ContainsFunc(paths, func(path []revtree.RevisionID) bool { return residency.SharesUnseenRevision(c.state, path) })
+		// A reader has the ids from this node, so they prove nothing.
+		if !isHolder || h.read.MeetsHistory(c.encodeConfirmedHistory()) && c.state.VersionVector().ReadUnroutedDeletion().Number == 0 {
+			return nil
 		}
+		granted := h.selectOwnChannels(channels)
+		// A deletion or a handover names none of the sender's channels.
+		if len(granted) == 0 && slices.ContainsFunc(paths, func(path []revtree.RevisionID) bool { return !c.state.Contains(path[0]) }) {
+			granted = h.selectOwnChannels(h.access.Write)
+			granted = granted[:min(len(granted), 1)]
+		}
+		t.noteOwnEdit(c, revtree.Result{Changed: residency.AdoptChannels(c.state, granted)})
 		return nil
 	})
-	return isAdopted, err
+	return isHolder, err
 }
 
-// adoptRefusedEdits returns the indexes of the refused edits that have given their document a channel.
+// selectOwnChannels returns the valid ones of channels that h reads and writes.
+func (h *Handle) selectOwnChannels(channels []string) []string {
+	return slices.DeleteFunc(slices.Clone(channels), func(channel string) bool {
+		return !h.read.Contains([]byte(channel)) || !h.write.Contains([]byte(channel)) || validateChannels([]string{channel}) != nil
+	})
+}
+
+// adoptRefusedEdits returns the indexes of the refused edits that adoptChannels accepts, in the order of orderEdits.
 func (h *Handle) adoptRefusedEdits(edits []Edit, results []WriteResult, point *durabilityPoint) (indexes []int, err error) {
-	for index, edit := range edits {
-		if edit.Path == nil || !errors.Is(results[index].Err, ErrForbidden) {
+	if !slices.ContainsFunc(results, func(result WriteResult) bool { return result.Err != nil }) {
+		return nil, nil
+	}
+	for _, index := range orderEdits(edits) {
+		edit := &edits[index]
+		if len(edit.Path) == 0 || !errors.Is(results[index].Err, ErrForbidden) {
 			continue
 		}
-		isAdopted, err := h.adoptChannels(edit.ID, edit.Channels, func(state *revtree.State) bool { return slices.ContainsFunc(edit.Path, state.Contains) }, point)
+		isHolder, err := h.adoptChannels(edit.ID, edit.Channels, [][]revtree.RevisionID{edit.Path}, point)
 		if err != nil {
 			return nil, err
 		}
-		if isAdopted {
+		if isHolder {
 			indexes = append(indexes, index)
 		}
 	}
 	return indexes, nil
 }
 
-// adoptRefusedTransfers merges again the refused transfers that give their document a channel.
+// adoptRefusedTransfers merges again the refused transfers that adoptChannels accepts.
 func (h *Handle) adoptRefusedTransfers(batch MergeBatch, results []MergeResult) error {
 	var indexes []int
 	for index, incoming := range batch.Documents {
-		if !errors.Is(results[index].Err, ErrForbidden) || incoming.Removal != nil {
+		if !errors.Is(results[index].Err, ErrForbidden) || incoming.Removal != nil || h.awaitsVerification(incoming.ID) {
 			continue
 		}
 		transfer, err := revtree.DecodeTransfer(incoming.Transfer)
 		if err != nil {
 			continue // The refusal stands.
 		}
-		isAdopted, err := h.adoptChannels(incoming.ID, transfer.ChannelHistory(), transfer.SharesRevision, new(durabilityPoint))
+		isHolder, err := h.adoptChannels(incoming.ID, transfer.ChannelHistory(), transfer.ListPaths(), new(durabilityPoint))
 		if err != nil {
 			return err
 		}
-		if isAdopted {
+		if isHolder {
 			indexes = append(indexes, index)
 		}
 	}
 	if len(indexes) == 0 {
 		return nil
 	}
-	_, err := h.mergeAgain(batch, indexes, results)
+	_, err := h.withUnconfirmedChannels().mergeAgain(batch, indexes, results)
 	return err
+}
+
+// encodeConfirmedHistory returns the history of the loaded document c without its unconfirmed channels, unless it has no others.
+func (c *change) encodeConfirmedHistory() layout.ChannelList {
+	history := c.getHistory()
+	if confirmed := revtree.SubtractChannels(history, c.state.ListUnconfirmedChannels()); len(confirmed) > 0 {
+		history = confirmed
+	}
+	return layout.EncodeChannelList(history, nil)
+}
+
+// checkConfirmedHistory refuses a write to the loaded document c that only an unconfirmed channel permits.
+func (h *Handle) checkConfirmedHistory(c *change) error {
+	if h.access.WriteAll || len(c.state.ListUnconfirmedChannels()) == 0 {
+		return nil
+	}
+	return h.checkWriteRules(channelHistory{c.id, true, c.encodeConfirmedHistory()}, nil)
+}
+
+// checkConfirmations refuses a transfer that confirms a channel of c without its write grant.
+func (h *Handle) checkConfirmations(c *change, transfer *revtree.Transfer) error {
+	for _, channel := range transfer.ListConfirmedChannels(c.state.ListUnconfirmedChannels()) {
+		if !h.write.Contains([]byte(channel)) {
+			return fmt.Errorf("%w: no write grant for channel %q", ErrForbidden, channel)
+		}
+	}
+	return nil
+}
+
+// buildGrantCheck returns whether h may add a channel to c as a confirmed one.
+func (h *Handle) buildGrantCheck(c *change) func(channel string) bool {
+	if !h.addsUnconfirmedChannels {
+		return func(string) bool { return true }
+	}
+	known := layout.NewChannelSet(h.findAttestedHistory(c).channels.GetHistory(), false)
+	return func(channel string) bool { return h.write.Contains([]byte(channel)) || known.Contains([]byte(channel)) }
+}
+
+// A channelWithholder is a residency.Write or a residency.Merge.
+type channelWithholder interface {
+	WithholdUnconfirmedChannels(state *revtree.State, isHub bool, isGranted, mayConfirm func(channel string) bool)
+}
+
+// withholdUnconfirmedChannels follows the routing of c. With isRelayed, the grants of h are not those of the change's author.
+func (h *Handle) withholdUnconfirmedChannels(c *change, routing channelWithholder, isRelayed bool) {
+	if h.database.engine.store.options.Profile != ProfileTablet {
+		mayConfirm := func(channel string) bool { return !isRelayed && h.write.Contains([]byte(channel)) }
+		routing.WithholdUnconfirmedChannels(c.state, !h.database.isDownstream(), h.buildGrantCheck(c), mayConfirm)
+	}
 }

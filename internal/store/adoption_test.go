@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/portmere/coppice/test/knownbug"
+	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -26,7 +26,9 @@ func TestHolderOfAMigratedTombstoneSuppliesItsChannels(t *testing.T) {
 		requireEqual(t, "HasDeleteConflict", d.State.HasDeleteConflict(), true)
 		return nil
 	}))
-	requireForbiddenEdit(t, hub.db.WithAccess(buildAccess("other")), newStockEdit(t, []string{"other"}, "2-x", "1-a"))
+	_, err = writeEdit(hub.db.WithAccess(buildAccess("other")), newStockEdit(t, []string{"other"}, "2-x", "1-a"))
+	require.NoError(t, err)
+	hub.requireCurrentChannels("a", "second")
 }
 
 func TestDepotSuppliesTheChannelsOfAMigratedTombstone(t *testing.T) {
@@ -48,12 +50,48 @@ func TestTombstoneWithKnownRoutingAdoptsNoChannel(t *testing.T) {
 	}
 }
 
+// uploadEdit delivers a stock device's edit to server, as a write or through a Coppice node.
+func uploadEdit(t *testing.T, server *Handle, edit Edit, isMerged bool) (err error) {
+	if !isMerged {
+		_, err = writeEdit(server, edit)
+		return err
+	}
+	device := newFixture(t)
+	device.apply(edit)
+	return copyDocument(t, device.Handle, server, "a", false).Err
+}
+
+// runWriteAndMerge runs test with each value of the parameter isMerged of uploadEdit.
+func runWriteAndMerge(t *testing.T, test func(t *testing.T, hub *fixture, isMerged bool)) {
+	t.Run("write", func(t *testing.T) { test(t, newServerFixture(t, ProfileServer), false) })
+	t.Run("merge", func(t *testing.T) { test(t, newServerFixture(t, ProfileServer), true) })
+}
+
 func TestFormerHolderOfAMigratedLiveDocumentUploadsItsEdit(t *testing.T) {
-	knownbug.ExpectFailure(t, 15, "outside the granted channels")
-	hub := newFixture(t)
-	hub.addBranch("a", []string{"other"}, "2-m", "1-a")
-	_, err := writeEdit(hub.db.WithAccess(buildAccess("crew")), newStockEdit(t, []string{"crew"}, "2-b", "1-a"))
-	require.NoError(t, err)
+	for name, channels := range map[string][]string{"edit": {"crew"}, "deletion": nil, "edit with a removed channel": {"crew", "office"}} {
+		t.Run(name, func(t *testing.T) {
+			runWriteAndMerge(t, func(t *testing.T, hub *fixture, isMerged bool) {
+				hub.addBranch("a", []string{"other"}, "2-m", "1-a")
+				former := hub.db.WithAccess(buildAccess("crew"))
+				require.NoError(t, uploadEdit(t, former, newStockEdit(t, channels, "3-z", "2-b", "1-a"), isMerged))
+				requireEqual(t, "leaf count", len(hub.getLeaves("a")), 2)
+				hub.requireCurrentChannels("a", "other")
+				require.ErrorIs(t, former.View("a", nil), ErrNotFound)
+			})
+		})
+	}
+}
+
+func TestOnlyAnUnseenRevisionProvesAFormerHolder(t *testing.T) {
+	runWriteAndMerge(t, func(t *testing.T, hub *fixture, isMerged bool) {
+		hub.addBranch("a", []string{"other"}, "2-m", "1-a")
+		stranger := hub.db.WithAccess(buildAccess("crew"))
+		require.ErrorIs(t, uploadEdit(t, stranger, newStockEdit(t, []string{"crew"}, "2-b", "1-x"), isMerged), ErrForbidden)
+		require.ErrorIs(t, uploadEdit(t, stranger, newStockEdit(t, []string{"crew"}, "3-b", "2-m", "1-a"), isMerged), ErrForbidden)
+		reader := hub.db.WithAccess(Access{Name: "reader", Read: []string{"crew", "other"}, Write: []string{"crew"}})
+		require.ErrorIs(t, uploadEdit(t, reader, newStockEdit(t, []string{"crew"}, "2-b", "1-a"), isMerged), ErrForbidden)
+		requireEqual(t, "feed of the stranger", scanAll(t, hub.Handle, "crew"), nil)
+	})
 }
 
 func TestAdoptedChannelDoesNotReadAnotherChannelsEdit(t *testing.T) {
@@ -88,23 +126,89 @@ func TestAdoptedChannelDoesNotReadAnotherChannelsEdit(t *testing.T) {
 }
 
 func TestHolderOfAMigratedTombstoneUploadsAnEditWithAnUngrantedChannel(t *testing.T) {
-	knownbug.ExpectFailure(t, 163, `no write grant for channel "office"`)
-	hub := newFixture(t)
+	runWriteAndMerge(t, func(t *testing.T, hub *fixture, isMerged bool) {
+		hub.apply(newStockEdit(t, nil, "2-t", "1-a"))
+		crew, both := hub.db.WithAccess(buildAccess("crew")), []string{"crew", "office"}
+		require.NoError(t, uploadEdit(t, crew, newStockEdit(t, both, "2-b", "1-a"), isMerged))
+		hub.requireDeleteConflict("a", true)
+		hub.requireCurrentChannels("a", "crew")
+
+		// Neither a move nor a resolution by the crew publishes the document in the other channel.
+		tablet := newSubscriber(t, hub, "crew")
+		tablet.put("a", "moved", "office")
+		require.NoError(t, copyDocument(t, tablet.Handle, crew, "a", false).Err)
+		hub.requireCurrentChannels("a", "crew")
+		resolve := func(h *Handle) {
+			t.Helper()
+			winner := hub.getLeaves("a")[0]
+			_, err := h.Resolve("a", []revtree.RevisionID{winner}, newEdit("a", winner, "resolved", both...))
+			require.NoError(t, err)
+		}
+		resolve(crew)
+		hub.requireCurrentChannels("a", "crew")
+		requireForbiddenEdit(t, hub.db.WithAccess(buildAccess("office")), newStockEdit(t, []string{"office"}, "2-x", "1-x"))
+
+		resolve(hub.Handle)
+		hub.requireCurrentChannels("a", both...)
+	})
+}
+
+func TestDeviceConfirmsNoChannelWithoutItsGrant(t *testing.T) {
+	hub, forger := newServerFixture(t, ProfileServer), newServerFixture(t, ProfileServer)
 	hub.apply(newStockEdit(t, nil, "2-t", "1-a"))
-	_, err := writeEdit(hub.db.WithAccess(buildAccess("crew")), newStockEdit(t, []string{"crew", "office"}, "2-b", "1-a"))
-	require.NoError(t, err)
+	crew := hub.db.WithAccess(buildAccess("crew"))
+	require.NoError(t, uploadEdit(t, crew, newStockEdit(t, []string{"crew", "office"}, "2-b", "1-a"), false))
+	require.NoError(t, copyDocument(t, hub.Handle, forger.Handle, "a", true).Err)
+	forger.put("a", "moved", "office")
+	forger.requireCurrentChannels("a", "office")
+	require.ErrorIs(t, copyDocument(t, forger.Handle, crew, "a", false).Err, ErrForbidden)
 }
 
 func TestFormerHolderThatEditsAMigratedTombstoneFirstReadsNoLaterEdit(t *testing.T) {
-	knownbug.ExpectFailure(t, 169, "expected document not found")
-	hub := newFixture(t)
+	type upload struct {
+		channel string
+		path    []string
+	}
+	formerEdit, currentEdit := upload{"former", []string{"4-z", "3-z", "2-z", "1-a"}}, upload{"current", []string{"3-c", "2-b", "1-a"}}
+	for name, uploads := range map[string][]upload{
+		"after the adoption":  {{"current", []string{"2-b", "1-a"}}, formerEdit, currentEdit},
+		"before the adoption": {formerEdit, currentEdit},
+		"last":                {currentEdit, formerEdit},
+		"beside a deletion":   {formerEdit, {"former", []string{"6-y", "5-y", "4-z"}}, currentEdit, {"former", []string{"5-x", "4-z"}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWriteAndMerge(t, func(t *testing.T, hub *fixture, isMerged bool) {
+				hub.apply(newStockEdit(t, nil, "3-t", "2-b", "1-a"))
+				for _, upload := range uploads {
+					edit := newStockEdit(t, []string{upload.channel}, upload.path...)
+					edit.Deleted = upload.path[0] == "6-y"
+					require.NoError(t, uploadEdit(t, hub.db.WithAccess(buildAccess(upload.channel)), edit, isMerged))
+				}
+				hub.requireCurrentChannels("a", "current")
+				hub.requireDeleteConflict("a", true)
+			})
+		})
+	}
+}
+
+func TestHubsAgreeOnTheLastHolderOfAMigratedTombstone(t *testing.T) {
+	first, second := newServerFixture(t, ProfileServer), newServerFixture(t, ProfileServer)
+	first.apply(newStockEdit(t, nil, "3-t", "2-b", "1-a"))
+	require.NoError(t, copyDocument(t, first.Handle, second.Handle, "a", true).Err)
+	require.NoError(t, uploadEdit(t, first.db.WithAccess(buildAccess("former")), newStockEdit(t, []string{"former"}, "2-z", "1-a"), false))
+	require.NoError(t, uploadEdit(t, second.db.WithAccess(buildAccess("current")), newStockEdit(t, []string{"current"}, "3-c", "2-b", "1-a"), false))
+	transfer := readTransfer(t, second.Handle, TransferRequest{ID: "a"}, nil)
+	require.NoError(t, copyDocument(t, first.Handle, second.Handle, "a", true).Err)
+	require.NoError(t, mergeIncoming(t, first.Handle, Incoming{ID: "a", Transfer: transfer.Data}, true).Err)
+	first.requireCurrentChannels("a", "current")
+	second.requireCurrentChannels("a", "current")
+}
+
+func TestServersMoveOfAMigratedTombstoneHoldsAgainstALaterFork(t *testing.T) {
+	hub := newServerFixture(t, ProfileServer)
 	hub.apply(newStockEdit(t, nil, "3-t", "2-b", "1-a"))
-	former, current := hub.db.WithAccess(buildAccess("former")), hub.db.WithAccess(buildAccess("current"))
-	_, err := writeEdit(current, newStockEdit(t, []string{"current"}, "2-b", "1-a"))
-	require.NoError(t, err)
-	_, err = writeEdit(former, newStockEdit(t, []string{"former"}, "2-z", "1-a"))
-	require.NoError(t, err)
-	_, err = writeEdit(current, newStockEdit(t, []string{"current"}, "3-c", "2-b", "1-a"))
-	require.NoError(t, err)
-	require.ErrorIs(t, former.View("a", func(*Document) error { return nil }), ErrNotFound)
+	require.NoError(t, uploadEdit(t, hub.db.WithAccess(buildAccess("former")), newStockEdit(t, []string{"former"}, "2-z", "1-a"), false))
+	hub.put("a", "dispatched", "third")
+	require.NoError(t, uploadEdit(t, hub.db.WithAccess(buildAccess("current")), newStockEdit(t, []string{"current"}, "3-c", "2-b", "1-a"), false))
+	hub.requireCurrentChannels("a", "third")
 }

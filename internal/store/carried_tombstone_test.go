@@ -25,6 +25,8 @@ func TestCarriedTombstoneGivesTheNewCrewNothing(t *testing.T) {
 		editor.put("a", "offline", "crew")
 		for _, hub := range []*fixture{first, second} {
 			hub.requireCurrentChannels("a", "crew")
+			_, err := writeEdit(hub.db.WithAccess(buildCrewAccess("other")), newEdit("a", noParent, "claim", "other"))
+			require.ErrorIs(t, err, ErrForbidden)
 			pushDocument(t, editor, hub, "crew")
 			hub.requireCurrentChannels("a", "crew")
 		}

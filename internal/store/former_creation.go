@@ -2,9 +2,6 @@ package store
 
 import (
 	"cmp"
-	"crypto/md5"
-	"crypto/rand"
-	"strings"
 
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/revtree"
@@ -50,16 +47,11 @@ func (h *Handle) WriteBranch(edit Edit) (revision revtree.RevisionID, err error)
 }
 
 // selectBranchID returns the id of the leaf that an earlier request with this content has added, or else an unused one.
-// contentID itself may be a superseded revision, whose write has no effect. So the second half of the hash is random.
 func selectBranchID(state *revtree.State, contentID revtree.RevisionID) revtree.RevisionID {
-	hash := md5.Sum([]byte(contentID.String()))
-	_, _ = rand.Read(hash[md5.Size/2:]) // never fails
-	id := revtree.NewHashedRevisionID(1, hash)
-	prefix := id.String()[:len("1-")+md5.Size]
 	for _, leaf := range state.Leaves() {
-		if strings.HasPrefix(leaf.ID.String(), prefix) {
+		if leaf.ID.Generation() == 1 && document.IsBranchID(leaf.ID.String(), contentID) {
 			return leaf.ID
 		}
 	}
-	return id
+	return document.GenerateBranchID(contentID)
 }

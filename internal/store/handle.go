@@ -18,6 +18,8 @@ type Handle struct {
 	read, write layout.ChannelSet
 	// readsHidden is set by WithHidden, and omitsChannels by retryWithFormerGrants.
 	readsHidden, omitsChannels bool
+	// addsUnconfirmedChannels is set by withUnconfirmedChannels.
+	addsUnconfirmedChannels bool
 	// hasEarlierReleaseSender is set by WithEarlierReleaseSender.
 	hasEarlierReleaseSender bool
 	// current is the Handle with the credential's present grants, if those of this one are former ones.
@@ -124,6 +126,12 @@ func (h *Handle) checkWrite(c *change) error { return h.checkChannels(c, nil) }
 func (h *Handle) checkAddedChannels(c *change, channels []string) error {
 	if len(channels) == 0 && !h.access.WriteAll && len(c.previous.Channels) == 0 && len(c.getHistory()) == 0 {
 		return fmt.Errorf("%w: new document %q needs a granted channel", ErrForbidden, c.id)
+	}
+	if err := h.checkConfirmedHistory(c); err != nil {
+		return err
+	}
+	if isGranted := h.buildGrantCheck(c); h.addsUnconfirmedChannels {
+		channels = slices.DeleteFunc(slices.Clone(channels), func(channel string) bool { return !isGranted(channel) })
 	}
 	return h.checkChannels(c, channels)
 }

@@ -53,10 +53,11 @@ func (c *change) resolveParent(parent revtree.RevisionID) (*revtree.Leaf, error)
 }
 
 // addLeaf is State.Edit for the result of resolveParent, and returns the id of the new leaf.
-// In a hidden state, or after an exhausted parent, it starts a new branch.
+// In a hidden or dropped document, or after an exhausted parent, it starts a new branch.
 func (c *change) addLeaf(parent revtree.RevisionID, leaf revtree.Leaf, options revtree.Options) (_ revtree.RevisionID, err error) {
 	switch {
-	case c.isHidden:
+	case c.isHidden, c.state.LeafCount() == 0 && c.previous.IsEvicted():
+		leaf.ID = selectBranchID(c.state, leaf.ID)
 		_, err = c.state.AddPath(leaf, []revtree.RevisionID{leaf.ID}, options)
 	case parent.IsExhausted():
 		return c.state.RestartBranch(parent, leaf, options)

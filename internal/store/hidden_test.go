@@ -37,6 +37,16 @@ func TestCreationOnADepotDoesNotRevealAHiddenDocument(t *testing.T) {
 	requireHiddenUpload(t, depot, hub, depot.apply(newEdit("a", noParent, "only for other", "crew")))
 }
 
+func TestCreationWithTheFirstContentOfARemovedDocumentIsStored(t *testing.T) {
+	for _, isDropped := range []bool{false, true} {
+		hub, depot, _ := newDepotAfterRemoval(t, isDropped)
+		revision := depot.apply(newEdit("a", noParent, "only for crew", "crew"))
+		require.NoError(t, copyDocument(t, depot.WithHidden(), hub.db.WithAccess(depotAccess), "a", false).Err)
+		requireEqual(t, "the hub has the revision", slices.Contains(hub.getLeaves("a"), revision), true)
+		hub.requireCurrentChannels("a", "third")
+	}
+}
+
 func TestStockDevicesEditDoesNotReturnARemovedDocument(t *testing.T) {
 	for _, isDropped := range []bool{false, true} {
 		hub, depot, first := newDepotAfterRemoval(t, isDropped)

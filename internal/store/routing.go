@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -50,6 +51,7 @@ func (h *Handle) applyRoutedEdit(t *transaction, c *change, edit *Edit, startSeq
 	// The clients of a server must not read the hidden leaves, nor regain a dropped document from a stock device's stale copy.
 	staysRemoved := h.database.engine.store.options.Profile != ProfileTablet &&
 		(wasHidden || edit.Path != nil && c.state.LeafCount() == 0 && len(c.evictedVersion) > 0)
+	sharedGeneration := c.state.FindSharedGeneration(edit.Path)
 	revision, err := h.applyEdit(t, c, edit)
 	c.isHidden = c.isHidden || staysRemoved && c.state.LeafCount() > 0
 	if err != nil || c.state.Digest() == previousDigest {
@@ -63,6 +65,10 @@ func (h *Handle) applyRoutedEdit(t *transaction, c *change, edit *Edit, startSeq
 		write.DetectDeleteConflict(c.state, revision, c.previous.Flags&layout.FlagDeleted != 0, c.previous.Sequence > startSequence)
 	}
 	write.Finish(c.state, revision)
+	h.withholdUnconfirmedChannels(c, &write, false)
+	if leaf := c.state.Leaf(revision); leaf != nil && edit.Path != nil && h.trustsLeaves() && h.database.engine.store.options.Profile != ProfileTablet {
+		residency.RecordUnseenRevisions(c.state, leaf, sharedGeneration)
+	}
 	c.isFromClient = c.isFromClient || edit.Path != nil
 	return revision, nil
 }
@@ -101,24 +107,41 @@ func (c *change) computeLocalCreationFlag(subscription layout.ChannelSet) uint64
 	return 0
 }
 
-// checkForwardedState refuses a roaming client's document if this node holds another creation of its id. The hub may
-// refuse that creation, and would then refuse every state that has merged it, the client's included.
+// checkForwardedState refuses a client's document if this node holds another creation of its id, and would only forward one of the two.
+// The hub may refuse either creation, and would then refuse every state that has merged it.
 func (h *Handle) checkForwardedState(c *change, transfer *revtree.Transfer, batch *MergeBatch) error {
-	if batch.FromUpstream || c.state.LeafCount() == 0 || h.read.MeetsHistory(c.previous.Channels) {
+	if batch.FromUpstream || c.state.LeafCount() == 0 {
 		return nil
 	}
 	subscription := *h.database.subscription.Load()
 	isHeld := func(channel string) bool { return subscription.Contains([]byte(channel)) }
-	if subscription.MeetsHistory(c.previous.Channels) && !slices.ContainsFunc(transfer.ChannelHistory(), isHeld) && !c.state.IsRelated(transfer) {
+	isRoaming := !h.read.MeetsHistory(c.previous.Channels) && subscription.MeetsHistory(c.previous.Channels) && !slices.ContainsFunc(transfer.ChannelHistory(), isHeld)
+	joinsForwarded := !h.trustsLeaves() && c.previous.Flags&layout.FlagForwarded != 0 &&
+		len(revtree.SubtractChannels(transfer.ChannelHistory(), c.state.ChannelHistory())) > 0
+	if (isRoaming || joinsForwarded) && !c.state.IsRelated(transfer) {
 		return fmt.Errorf("%w: this node holds another document %q", ErrForbidden, c.id)
 	}
 	return nil
 }
 
+// A routedMerge is a residency.Merge of a Handle into a change.
+type routedMerge struct {
+	merge     residency.Merge
+	handle    *Handle
+	change    *change
+	isRelayed bool
+}
+
+// Finish follows a merge that has changed state.
+func (m *routedMerge) Finish(state *revtree.State) {
+	m.merge.Finish(state)
+	m.handle.withholdUnconfirmedChannels(m.change, &m.merge, m.isRelayed)
+}
+
 // beginMerge returns an error that wraps ErrForbidden if transfer cannot be routed yet.
-func (h *Handle) beginMerge(c *change, transfer *revtree.Transfer, batch *MergeBatch) (residency.Merge, error) {
-	if err := h.checkForwardedState(c, transfer, batch); err != nil {
-		return residency.Merge{}, err
+func (h *Handle) beginMerge(c *change, transfer *revtree.Transfer, batch *MergeBatch) (routedMerge, error) {
+	if err := cmp.Or(h.checkForwardedState(c, transfer, batch), h.checkConfirmations(c, transfer)); err != nil {
+		return routedMerge{}, err
 	}
 	sender := residency.SenderForeignDevice
 	switch {
@@ -129,7 +152,7 @@ func (h *Handle) beginMerge(c *change, transfer *revtree.Transfer, batch *MergeB
 	case h.isReader(c) || h.isReassignmentAttested(c, transfer, func(signer *Handle) bool { return signer.isReader(c) }):
 		sender = residency.SenderReader
 	case h.awaitsVerification(c.id) && residency.MayReroute(c.state, transfer):
-		return residency.Merge{}, fmt.Errorf("%w: the attestations of document %q are not verified yet", ErrForbidden, c.id)
+		return routedMerge{}, fmt.Errorf("%w: the attestations of document %q are not verified yet", ErrForbidden, c.id)
 	case h.isDepot() || h.isReassignmentAttested(c, transfer, (*Handle).isDepot):
 		sender = residency.SenderForeignDepot
 	}
@@ -138,9 +161,9 @@ func (h *Handle) beginMerge(c *change, transfer *revtree.Transfer, batch *MergeB
 		IsEarlierRelease: h.hasEarlierReleaseSender, IsLocalCreation: c.isLocalCreation(),
 	})
 	if err != nil {
-		return merge, fmt.Errorf("%w: %w", ErrForbidden, err)
+		return routedMerge{}, fmt.Errorf("%w: %w", ErrForbidden, err)
 	}
-	return merge, nil
+	return routedMerge{merge, h, c, batch.FromUpstream || batch.FromDepot || h.isDepot()}, nil
 }
 
 func (h *Handle) isDepot() bool { return h.access.Tier == TierDepot }

@@ -38,7 +38,7 @@ func (h *Handle) applyEdits(edits []Edit, startSequence uint64, point *durabilit
 	}
 	adopted, err := h.adoptRefusedEdits(edits, results, point)
 	if err == nil && len(adopted) > 0 {
-		err = h.applyEditsInOrder(edits, adopted, results, h.database.feed.appliedSequence.Load(), point)
+		err = h.withUnconfirmedChannels().applyEditsInOrder(edits, adopted, results, h.database.feed.appliedSequence.Load(), point)
 	}
 	return results, err
 }
@@ -172,6 +172,7 @@ func (h *Handle) Resolve(id string, expectedLiveLeaves []revtree.RevisionID, edi
 		}
 		if err == nil {
 			write.FinishResolution(c.state, revision)
+			h.withholdUnconfirmedChannels(c, &write, false)
 		}
 		return err
 	})

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/simulation/model"
 )
@@ -179,6 +180,10 @@ func (r *replica) isPushForbidden(access store.Access, client, hub *observation)
 		return false
 	}
 	if hub.leaves != nil && !model.Intersects(hub.history, access.Read) {
+		return true
+	}
+	// A substitute channel permits no write to a document that has a real one.
+	if confirmed := revtree.SubtractChannels(hub.history, hub.unconfirmedChannels); len(confirmed) > 0 && !access.WriteAll && !model.Intersects(confirmed, access.Read) {
 		return true
 	}
 	leaves := client.listStoredLeaves()

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	productdocument "github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/revtreetest"
@@ -39,6 +40,10 @@ func (p *process) receiveDefectiveState(random *rand.Rand) {
 	device := handle.Database().WithAccess(store.Access{Name: "defective", ReadAll: true, WriteAll: true, Tier: store.TierDevice})
 	transfer := encodeDefectiveTransfer(d, leaf, generateWrongEntries(d, leaf, versionVector, random))
 	results, err := device.Merge(store.MergeBatch{Documents: []store.Incoming{{ID: d.ID, Transfer: transfer}}})
+	// Each defective leaf is another creation, which a node does not join with a document that it forwards.
+	if err == nil && p.role != node.RoleHub && errors.Is(results[0].Err, store.ErrForbidden) && strings.Contains(results[0].Err.Error(), "holds another document") {
+		return
+	}
 	if p.checkError("Merge", err) && p.checkError("merge into "+d.ID, results[0].Err) {
 		p.logEvent("%s: merged the defective leaf %s", d.ID, leaf.ID)
 		p.observeDocument(d)

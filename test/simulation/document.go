@@ -71,6 +71,14 @@ func (d *document) identifyRevision(revisionID string) *model.Revision {
 				return d.addEdit(c.author, parent, c.content)
 			}
 		}
+		// Only a node that has hidden or dropped the document gives a creation a branch id.
+		contentID := parseRevisionID(&model.Revision{ID: computeRevisionID(nil, c.content)})
+		if productdocument.IsBranchID(revisionID, contentID) && slices.ContainsFunc(d.Revisions, func(r *model.Revision) bool { return c.author.canDrop(d, r) }) {
+			d.creations = slices.Delete(d.creations, index, index+1)
+			revision := d.AddAttempt(revisionID, nil, c.content)
+			d.authors[revision] = append(d.authors[revision], c.author)
+			return revision
+		}
 	}
 	return d.identifyWinnerCopy(revisionID)
 }

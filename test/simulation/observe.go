@@ -18,6 +18,7 @@ type observation struct {
 	sequence                 uint64
 	digest                   revtree.Digest
 	history, currentChannels []string
+	unconfirmedChannels      []string
 	bodies                   []string // indexed like leaves
 	// hiddenLeaves are those of a missing document whose state the node still keeps.
 	hiddenLeaves                model.Frontier
@@ -41,6 +42,7 @@ func readState(handle *store.Handle, id string) (o observation, leaves []model.L
 		state := stored.State
 		o = observation{sequence: stored.Sequence, digest: state.Digest(), history: cloneStrings(state.ChannelHistory()), currentChannels: cloneStrings(state.CurrentChannels())}
 		o.assignment, o.versionVector = state.Assignment(), slices.Clone(state.VersionVector())
+		o.unconfirmedChannels = cloneStrings(state.ListUnconfirmedChannels())
 		o.assignmentNumber, o.assignment.Channels = o.assignment.Number, cloneStrings(o.assignment.Channels)
 		o.isForced, o.hasDeleteConflict, leaves = state.Assignment().IsForced, state.HasDeleteConflict(), nil
 		for _, leaf := range state.Leaves() {

@@ -72,8 +72,7 @@ func buildGraph(operations []*Operation, shownIDs map[string]bool) *graph {
 	g := &graph{byID: map[string]*revision{}}
 	var tombstones []*revision
 	var creations []*Operation
-	addAttempt := func(edit Edit, operation *Operation) {
-		id := computeRevision(edit)
+	addAttempt := func(id string, edit Edit, operation *Operation) {
 		r := g.byID[id]
 		if r == nil {
 			r = &revision{Edit: edit, id: id, channels: edit.ListChannels()}
@@ -89,17 +88,23 @@ func buildGraph(operations []*Operation, shownIDs map[string]bool) *graph {
 			continue
 		}
 		for _, edit := range operation.Edits {
-			addAttempt(edit, operation)
+			addAttempt(computeRevision(edit), edit, operation)
 			if edit.Parent == "" {
 				creations = append(creations, operation)
 			}
 		}
 	}
-	// A write without a parent extends the winning tombstone if the node has one.
+	// A write without a parent extends the winning tombstone if the node has one, and takes a branch id if the node has hidden or dropped the document.
 	for _, operation := range creations {
 		for _, tombstone := range tombstones {
 			if edit := (Edit{operation.Edits[0].Content, tombstone.id}); shownIDs[computeRevision(edit)] {
-				addAttempt(edit, operation)
+				addAttempt(computeRevision(edit), edit, operation)
+			}
+		}
+		contentID, _ := revtree.ParseRevisionID(computeRevision(operation.Edits[0]))
+		for id := range shownIDs {
+			if strings.HasPrefix(id, "1-") && document.IsBranchID(id, contentID) {
+				addAttempt(id, operation.Edits[0], operation)
 			}
 		}
 	}
