@@ -12,4 +12,8 @@
 
 **Cost.** Such an index no longer reaches the hubs from a depot that may write every channel.
 
-**Left.** A design document that is written directly is refused like any other document without a granted channel, until it is discarded.
+**Earlier indexes.** One that a depot or tablet wrote before its upgrade or its first link was still refused. A server now ignores a design document
+that never had a channel and only defines indexes, so it stays on its node, which may delete it. Each sync requests it once, and counts that as a download.
+Test: `TestIndexFromBeforeTheFirstLinkFailsNoSync`.
+
+Any other design document without a granted channel is an ordinary document, whose refusal is the right answer.

@@ -10,4 +10,4 @@
 
 **Cost.** A tablet that may write every channel can no longer define the fleet's indexes. An ignored design document counts as uploaded.
 
-**Left.** One without channels that a tablet wrote before its upgrade or its first link is still refused, until it is discarded.
+Bug 167 covers an index that a tablet wrote before its upgrade or its first link, and bug 193 a depot's change of the fleet's indexes.

@@ -27,7 +27,7 @@ func (h *Handle) Merge(batch MergeBatch) ([]MergeResult, error) {
 	if err != nil {
 		return nil, err
 	}
-	ignoreIndexDefinitions(results)
+	h.ignoreIndexDefinitions(batch, results)
 	h.requestLostAttachments(batch, results)
 	h.database.reviewPendingRevisions(len(results), func(index int) string { return batch.Documents[index].ID })
 	return results, nil

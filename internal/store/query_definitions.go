@@ -117,14 +117,36 @@ func (a *leafAdmitter) checkIndexDefinitions(added []*revtree.Leaf) error {
 	return fmt.Errorf("%w, so %q needs a write grant for every channel", errIndexDefinition, a.change.id)
 }
 
-// ignoreIndexDefinitions ends the refusals of a device's index definitions. It has pulled them from
-// a server that has since lost them, and could never get rid of a refusal. They stay on the device.
-func ignoreIndexDefinitions(results []MergeResult) {
-	for number := range results {
-		if errors.Is(results[number].Err, errIndexDefinition) {
+// ignoreIndexDefinitions ends the refusals of the index definitions of a node that cannot write them; see checkLocalIndexEdit.
+// It has pulled them from a server that has since lost them, or wrote them before its link or its upgrade. They stay on that node.
+func (h *Handle) ignoreIndexDefinitions(batch MergeBatch, results []MergeResult) {
+	if h.access.ReadAll && h.access.Tier != TierDevice {
+		return
+	}
+	for number, incoming := range batch.Documents {
+		err := results[number].Err
+		if errors.Is(err, errIndexDefinition) || errors.Is(err, ErrForbidden) && isUnroutedIndexDefinition(incoming) {
 			results[number] = MergeResult{}
 		}
 	}
+}
+
+// isUnroutedIndexDefinition reports whether incoming never had a channel, and each of its live leaves defines indexes.
+// Below a hub, such an index is local.
+func isUnroutedIndexDefinition(incoming Incoming) bool {
+	if !isDesignID(incoming.ID) {
+		return false
+	}
+	transfer, err := revtree.DecodeTransfer(incoming.Transfer)
+	if err != nil || len(transfer.ChannelHistory()) > 0 {
+		return false
+	}
+	for leaf := range transfer.Leaves() {
+		if !leaf.Deleted && (validateLeaf(leaf) != nil || leaf.Body == nil || index.ParseDesign(leaf.Body) == nil) {
+			return false
+		}
+	}
+	return true
 }
 
 // HasOnlyLocalIndexes reports whether d belongs to a depot or tablet with an upstream, which may refuse a design document without channels.
@@ -132,14 +154,22 @@ func (d *Database) HasOnlyLocalIndexes() bool {
 	return d.isDownstream() && d.firstUnacknowledged.Load() != 0
 }
 
-// checkLocalIndexEdit refuses an edit of the loaded document c that could never be uploaded.
+// checkLocalIndexEdit refuses an edit of the loaded document c that could never be uploaded. A depot that holds
+// every channel may have the grant, and otherwise gets the upstream's refusal.
 func (t *transaction) checkLocalIndexEdit(c *change, edit *Edit) error {
-	isTablet := t.database.engine.store.options.Profile == ProfileTablet
-	if !isDesignID(c.id) || !isTablet || !t.database.HasOnlyLocalIndexes() || len(edit.Path) > 0 && c.state.Contains(edit.Path[0]) {
+	if !isDesignID(c.id) || !t.database.HasOnlyLocalIndexes() || len(edit.Path) > 0 && c.state.Contains(edit.Path[0]) {
+		return nil
+	}
+	isSubscriber := t.database.Subscription() != nil
+	if !isSubscriber && t.database.engine.store.options.Profile != ProfileTablet {
+		return nil
+	}
+	// No upstream sends a subscriber a document without channels, so this node has written it, and may delete its indexes.
+	if isSubscriber && c.state.LiveLeafCount() > 0 && len(c.state.ChannelHistory())+len(edit.Channels) == 0 {
 		return nil
 	}
 	if isAffected, err := t.affectsIndexes(c, &revtree.Leaf{Deleted: edit.Deleted, Body: edit.Body}); !isAffected {
 		return err
 	}
-	return fmt.Errorf("%w, so a tablet cannot change %q; change it on a hub, or create an index without channels, which stays on the tablet", errIndexDefinition, c.id)
+	return fmt.Errorf("%w, so this node cannot change %q; change it on a hub, or create an index without channels, which stays on this node", errIndexDefinition, c.id)
 }

@@ -1,9 +1,12 @@
 package e2e
 
 import (
+	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 
+	"github.com/portmere/coppice/internal/config"
 	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/test/require"
 )
@@ -38,4 +41,48 @@ func TestIndexOfADepotWritesNoDesignDocument(t *testing.T) {
 	}
 	runOnNode(t, depot, 0, "find", database, `{"due":{"$gt":0}}`, "--sort", "due")
 	runOnNode(t, depot, 0, "index", "delete", database, "by-due")
+}
+
+func TestDepotRefusesAnIndexChangeThatTheHubWouldIgnore(t *testing.T) {
+	t.Parallel()
+	c, fleet := addFleet(t, 1, 1, 0)
+	require.NoError(t, c.Start(t.Context()))
+	hub, depot := fleet.Hubs[0], fleet.Depots[0]
+	formatCreation := func(name string) []byte {
+		return fmt.Appendf(nil, `{"ddoc":"search","name":%q,"index":{"fields":[%[1]q]},"channels":[%q]}`, name, depot.Config.Links[0].Channels[0])
+	}
+	require.NoError(t, hub.Client().DoJSON(t.Context(), http.MethodPost, "/orders/_index", formatCreation("due"), nil))
+	runOnNode(t, depot, 0, "sync", database)
+	for _, err := range []error{
+		depot.Client().DoJSON(t.Context(), http.MethodPost, "/orders/_index", formatCreation("status"), nil),
+		depot.Client().DoJSON(t.Context(), http.MethodDelete, "/orders/_index/search/json/due", nil, nil),
+	} {
+		if remote.GetStatusCode(err) != http.StatusForbidden {
+			t.Errorf("change of the hub's index = %v, expected status 403", err)
+		}
+	}
+}
+
+func TestIndexFromBeforeTheFirstLinkFailsNoSync(t *testing.T) {
+	t.Parallel()
+	c, fleet := addFleet(t, 1, 0, 0)
+	require.NoError(t, c.Start(t.Context()))
+	hub := fleet.Hubs[0]
+	for _, role := range []string{"depot", "tablet"} {
+		n, err := c.AddNode(role, role)
+		require.NoError(t, err)
+		require.NoError(t, n.Start(t.Context()))
+		runOnNode(t, n, 0, "create", database)
+		runOnNode(t, n, 0, "index", "create", database, role+"-due", "due")
+		require.NoError(t, n.Stop(t.Context()))
+		token := runOnNode(t, hub, 0, "credential", "issue", role, "--role", role, "--database", database, "--read", "crew-1", "--write", "crew-1")
+		n.Config.Links = []config.Link{{Database: database, Upstreams: []string{hub.URL()}, Channels: []string{"crew-1"}, Token: strings.TrimSpace(token), Manual: true}}
+		require.NoError(t, n.Start(t.Context()))
+		for range 3 {
+			runOnNode(t, n, 0, "sync", database)
+		}
+		expectText(t, runOnNode(t, n, 0, "index", "list", database), role+"-due")
+		runOnNode(t, n, 0, "index", "delete", database, role+"-due")
+		runOnNode(t, n, 0, "sync", database)
+	}
 }
