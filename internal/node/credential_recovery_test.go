@@ -119,6 +119,24 @@ func TestEmptyServerRestartedBeforeItsFirstSyncRefusesRevokedTokens(t *testing.T
 	})
 }
 
+func TestSyncOfAHubFailsWithoutItsCredentials(t *testing.T) {
+	for _, isManual := range []bool{false, true} {
+		bubbletest.Run(t, func(t *testing.T) {
+			f := newFleet(t)
+			peer := f.add("hub-2", node.RoleHub, node.Link{})
+			peer.startAuthentication()
+			hub := f.add("hub-1", node.RoleHub, node.Link{Peers: buildURLs("hub-2"), Manual: isManual})
+			hub.sync()
+			f.areCredentialsUnreachable.Store(true)
+			hub.edit("order", "crew")
+			if result, err := hub.Sync(t.Context(), databaseName, nil); err == nil || result.CaughtUp {
+				t.Errorf("manual=%t: result %+v and error %v, expected a failure", isManual, result, err)
+			}
+			peer.requireGenerations("order", 1)
+		})
+	}
+}
+
 func TestServerLinkedAfterItsStartRefusesRevokedTokens(t *testing.T) {
 	runRevocationTest(t, func(f *fleet, _ *member, issuer authenticatingServer, serverRole node.Role, token string) {
 		issuer.revokeAfterOtherRecords("stolen")

@@ -361,12 +361,12 @@ func (n *Node) Sync(ctx context.Context, database string, onProgress func(replic
 	if l == nil {
 		return replicate.Result{}, fmt.Errorf("%w: %q", ErrNoLink, database)
 	}
-	if auth := n.getLink(authDatabase); auth != nil && auth.isManual() && auth != l {
-		// The link records a failure, which must not keep documents from syncing.
-		_, _ = auth.syncOnce(ctx, nil)
-	}
+	authError := n.syncCredentials(ctx, l)
 	for {
 		result, err := l.syncOnce(ctx, onProgress)
+		if err == nil && authError != nil {
+			result.CaughtUp, err = false, authError
+		}
 		if !errors.Is(err, errLinkChanged) {
 			return result, err
 		}
@@ -377,6 +377,19 @@ func (n *Node) Sync(ctx context.Context, database string, onProgress func(replic
 		}
 		l = next
 	}
+}
+
+// syncCredentials precedes a sync of l. Only a hub uploads credentials, so only there is a failure returned;
+// elsewhere their link records it.
+func (n *Node) syncCredentials(ctx context.Context, l *link) error {
+	auth, isHub := n.getLink(authDatabase), n.options.Role == RoleHub
+	if auth == nil || auth == l || !isHub && !auth.isManual() {
+		return nil
+	}
+	if _, err := auth.syncOnce(ctx, nil); err != nil && isHub {
+		return fmt.Errorf("sync credentials and revocations: %w", err)
+	}
+	return nil
 }
 
 func (l *link) syncOnce(ctx context.Context, onProgress func(replicate.Progress)) (result replicate.Result, err error) {

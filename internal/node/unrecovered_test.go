@@ -3,7 +3,9 @@ package node_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"net"
 	"testing"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/bubbletest"
 	"github.com/portmere/coppice/test/require"
@@ -219,6 +222,31 @@ func TestIncompleteServerEndsNoRecoveryIfAChannelIsNotGranted(t *testing.T) {
 		waitUntilQuiescent()
 		require.NoError(t, tablet.readAsClient("order"))
 		require.NoError(t, tablet.CheckReady(databaseName))
+	})
+}
+
+func TestNewTabletOfAnEarlierReleaseIsNotToldOfAnIncompleteServer(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
+		depot, _ := restoreBehindIncompleteDepot(newFleet(t), node.Link{Upstreams: buildURLs("depot"), Channels: []string{"crew"}, Manual: true})
+		var framer protocol.Framer
+		for documentCount, expected := range []bool{false, true} {
+			client, server := net.Pipe()
+			go func() { _ = depot.ServeSync(t.Context(), server, depot.getHandle()) }()
+			frame, err := framer.AppendFrame(nil, &protocol.Hello{
+				Role: string(node.RoleTablet), Epochs: []protocol.Epoch{{ID: 1}}, Receives: true,
+				Capabilities: protocol.CapabilityRecovery, DocumentCount: uint64(documentCount),
+			}, false)
+			require.NoError(t, err)
+			_, err = client.Write(frame)
+			require.NoError(t, err)
+			header, err := protocol.ReadHeader(client)
+			require.NoError(t, err)
+			hello, err := framer.ReadMessage(client, header)
+			require.NoError(t, errors.Join(err, client.Close()))
+			if actual := hello.(*protocol.Hello).Coverage != nil; actual != expected {
+				t.Errorf("a tablet with %d documents gets a coverage: %t, expected %t", documentCount, actual, expected)
+			}
+		}
 	})
 }
 

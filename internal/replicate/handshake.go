@@ -149,7 +149,9 @@ func (s *session) answerHello(ctx context.Context, proposal *protocol.Proposal) 
 	if peer.Role == local.Role && s.hasCapability(protocol.CapabilityRecovery) {
 		local.Coverage = s.options.Coverage
 	}
-	if local.Coverage == nil && s.options.MayLackDocuments && s.hasCapability(protocol.CapabilityRecovery) {
+	// A new tablet must work behind such a server, and one of 0.3.0 or earlier would wait for it.
+	isNewTablet := peer.Role == tabletRole && peer.DocumentCount == 0 && !s.hasCapability(protocol.CapabilitySendTimes)
+	if local.Coverage == nil && s.options.MayLackDocuments && s.hasCapability(protocol.CapabilityRecovery) && !isNewTablet {
 		local.Coverage = &protocol.Coverage{}
 	}
 	var err error

@@ -47,7 +47,7 @@ func TestDeletionThatBlocksWritesFailsTheEngine(t *testing.T) {
 		time.Sleep(StallTimeout + 2*time.Second)
 		failure := e.Failure.Err()
 		close(resumed)
-		<-result
+		require.NoError(t, <-result) // A failed engine hides errors from Pebble.
 		_ = e.Close(ErrClosed)
 		require.ErrorIs(t, failure, ErrStalled)
 	})
