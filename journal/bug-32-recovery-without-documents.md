@@ -18,4 +18,5 @@ readiness machine.
 **Cost.** Availability. While such a document is missing, a server and a tablet that lost data refuse listings, queries and the normal `_changes`
 feed. A new node whose reachable upstreams lack a channel waits for the others.
 
-**Left.** A tablet with an empty disk counts as new, and completes from such a server.
+**Left.** A tablet with an empty disk counts as new, and completes from such a server: `TestEmptyTabletDeniesNoDocumentBehindAnIncompleteServer`.
+Refusing every absence there would break each new tablet of a depot for one lost photo. Sending the hashes of the unrecovered ids is untried.

@@ -16,6 +16,7 @@ import (
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/bubbletest"
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -269,6 +270,16 @@ func TestServerWithUnrecoveredDocumentsEndsNoRecovery(t *testing.T) {
 		tablet.sync()
 		require.NoError(t, tablet.readAsClient("order"))
 		require.NoError(t, tablet.CheckReady(databaseName))
+	})
+}
+
+func TestEmptyTabletDeniesNoDocumentBehindAnIncompleteServer(t *testing.T) {
+	knownbug.ExpectFailure(t, 32, "document not found, expected node is not ready")
+	bubbletest.Run(t, func(t *testing.T) {
+		_, tablet := restoreBehindIncompleteDepot(newFleet(t), node.Link{Upstreams: buildURLs("depot"), Channels: []string{"crew"}, Manual: true})
+		tablet.restartFrom(vfs.NewCrashableMem())
+		tablet.sync()
+		require.ErrorIs(t, tablet.readAsClient("order"), node.ErrNotReady)
 	})
 }
 
