@@ -26,4 +26,4 @@ It counts toward the 4,096 damaged documents that stop all drops. Earlier releas
 **Options that lost,** by reasoning. A placeholder under the same revision id avoids 148 and 149, but not 147. Refusing a reference whose file another document has would show whether a digest is stored.
 Giving stock peers the revision without the attachment would make them delete their copy.
 
-**Left.** Earlier releases ignore `RequiresProof`: [bug 180](bug-180-old-node-supplies-foreign-photo.md). A holder behind a depot that lacks the document keeps the file, and supplies it only if it uploads its state or reaches a hub.
+Earlier releases ignore `RequiresProof`, which caused [bug 180](bug-180-old-node-supplies-foreign-photo.md).

@@ -1,4 +1,4 @@
-# Bug 180: an earlier release supplies another document's photo (open)
+# Bug 180: an earlier release supplies another document's photo
 
 **Found by** the developer of the fix of [bug 146](bug-146-placeholder-revisions.md), which causes it.
 
@@ -6,6 +6,10 @@
 
 **Cause.** Those releases take a blob from any document, and the hub cannot tell that from a holder's answer.
 
-**Why it is open.** Ignoring their answers would lose the photos that only they have, which is bug 147 and worse. Withholding such documents from them needs a check in every way of sending a state, which was not built.
+**Fix.** A node withholds a state with an unproven reference from those releases, in both directions. Every state leaves through one of two functions: `ReadDeltas` turns it into an offer,
+and `ReadTransfers` answers with a failure. An old node that has the content for that document still supplies it, because a search needs no state.
+Ignoring their answers would have lost the photos that only they have, which is bug 147.
 
-**Test.** `TestReleaseSuppliesNoContentOfAnotherDocument`, expected to fail.
+**Test.** `TestReleaseSuppliesNoContentOfAnotherDocument`. It used to wait until the old tablet had the document, and now also accepts that it defers it.
+
+**Cost.** On-demand nodes of 0.3.0 now defer such a document too, as ordinary ones already did.

@@ -4,4 +4,9 @@
 
 **Cause.** `downloadMissing` calls `RecoverMissingContent` only on manual links. Others wait for a backoff of up to 60 s.
 
-**Open.** No fix was tried, and no test shows it yet.
+**Fix.** Every sync requests missing content, and fails unless the server has answered that it still lacks it. A server with a missing marker gives that answer at once.
+A server already listed the document again when its content arrived. Its clients now take that as the signal to download, and are not `caught_up` meanwhile. Its upstream takes it as the signal to ask again.
+
+**Test.** `TestSyncIsIncompleteWithoutReturnedContent`, and `TestReturnedContentSpreadsAtOnce`, which allows 3 s where two backoffs took up to 120 s.
+
+**Cost.** One request for each missing attachment in each sync, and after each change of its document. While transfers are paused, a link that needs missing content is not caught up.

@@ -10,5 +10,5 @@
 
 **Cost.** A former reader learns the SHA-256 of a lost attachment. A document whose attachment nobody has stays hidden on its former holders until it is rewritten.
 
-**Left.** A depot that has already dropped the document does not pass the request on. Its tablet keeps the file, and supplies it only to a hub directly.
-A fetch names no length, which the depot would need for its own search. `TestHubGetsLostContentThroughADepotThatHasDropped` is expected to fail.
+**Second fix.** A depot that had dropped the document did not pass the request on, because a fetch named no length. With a new capability it does. The depot asks the readers in its
+eviction marker, and serves the file at the hub's next request: `TestHubGetsLostContentThroughADepotThatHasDropped`. It keeps that file for up to 30 days.

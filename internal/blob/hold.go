@@ -117,6 +117,30 @@ func (b *Bucket) IsHoldPending() bool { return !b.getIdentity().HasHold }
 
 // HoldInheritedObjects puts the objects that other uploaders could delete into a hold.
 func (b *Bucket) HoldInheritedObjects(ctx context.Context, stores []*Store) error {
+	if _, err := b.putInheritedHold(ctx, stores); err != nil {
+		return err
+	}
+	return b.updateIdentity(func(id *identity) { id.HasHold = true })
+}
+
+// HoldRestoredObjects is HoldInheritedObjects, but leaves the hold pending, because the node may run with another bucket
+// or prefix than the restore. It returns ErrNotFound, after writing the hold, if the one object that it tests is absent.
+func (b *Bucket) HoldRestoredObjects(ctx context.Context, stores []*Store) error {
+	sample, err := b.putInheritedHold(ctx, stores)
+	if sample == nil || err != nil {
+		return err
+	}
+	return b.runRequest(func() error {
+		body, err := b.client.GetObject(ctx, sample.getObjectName(), 0)
+		if err == nil {
+			_ = body.Close()
+		}
+		return err
+	})
+}
+
+// putInheritedHold returns one of the held objects, or nil if there is none.
+func (b *Bucket) putInheritedHold(ctx context.Context, stores []*Store) (sample *Reference, _ error) {
 	current := b.getIdentity()
 	var ids []ObjectID
 	for _, s := range stores {
@@ -128,18 +152,16 @@ func (b *Bucket) HoldInheritedObjects(ctx context.Context, stores []*Store) erro
 				if reference, err := s.loadBlobReference(path, sha); err != nil {
 					return err
 				} else if reference != nil && reference.Uploader != current.Uploader {
-					ids = append(ids, reference.ID)
+					ids, sample = append(ids, reference.ID), reference
 				}
 			}
 			return ctx.Err()
 		}); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	if len(ids) > 0 {
-		if err := b.PutHold(ctx, "node-"+b.GetUploader(), ids); err != nil {
-			return err
-		}
+	if sample == nil {
+		return nil, nil
 	}
-	return b.updateIdentity(func(id *identity) { id.HasHold = true })
+	return sample, b.PutHold(ctx, "node-"+b.GetUploader(), ids)
 }

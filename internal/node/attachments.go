@@ -188,11 +188,25 @@ func (m *attachmentManager) listMissing() ([]store.MissingAttachment, error) {
 	return m.link.database.ListMissingAttachments(!m.isOnDemand())
 }
 
-// downloadMissing gets the pinned attachments or, once the link is no longer on demand, all of them.
+// downloadMissing ends a sync. It also gets the content that no connected node had, if a server has it now.
 func (m *attachmentManager) downloadMissing(ctx context.Context) error {
-	if m.link.isManual() {
-		_ = m.link.database.RecoverMissingContent(ctx) // The status reports what remains.
+	recoveryError := m.link.database.RecoverMissingContent(ctx)
+	unchecked, err := m.link.database.ListUncheckedContent(!m.isOnDemand())
+	if len(unchecked) > 0 { // The continuous session may have overtaken the first attempt.
+		recoveryError = m.link.database.RecoverMissingContent(ctx)
+		unchecked, err = m.link.database.ListUncheckedContent(!m.isOnDemand())
 	}
+	if len(unchecked) > 0 {
+		err = errors.Join(fmt.Errorf("%w: the server may have attachment %.200q of document %q, which was missing", ErrIncomplete, unchecked[0].Attachment.Name, unchecked[0].ID), recoveryError)
+	}
+	if !m.mayLackContent() {
+		return err
+	}
+	return errors.Join(err, m.downloadRequired(ctx))
+}
+
+// downloadRequired gets the pinned attachments or, once the link is no longer on demand, all of them.
+func (m *attachmentManager) downloadRequired(ctx context.Context) error {
 	missing, err := m.listMissing()
 	if err != nil {
 		return err
@@ -222,7 +236,7 @@ func (m *attachmentManager) runPasses() {
 	// Downloads may take hours, during which the budget still applies.
 	downloadWake := make(chan struct{}, 1)
 	if !l.isManual() {
-		l.sessions.Go(func() { m.repeatOnWake(downloadWake, nil, func() error { return m.downloadMissing(l.lifetime) }) })
+		l.sessions.Go(func() { m.repeatOnWake(downloadWake, nil, func() error { return m.downloadRequired(l.lifetime) }) })
 	}
 	m.repeatOnWake(m.wake, watcher.C, func() error {
 		notify.Send(downloadWake)
@@ -292,8 +306,9 @@ func (m *attachmentManager) getStatus() (*AttachmentStatus, error) {
 	} else if status.MissingCount = len(missingContent); status.MissingCount > 0 {
 		status.LastMissing = store.DescribeMissingContent(missingContent[status.MissingCount-1])
 	}
+	unchecked, err := l.database.ListUncheckedContent(!m.isOnDemand())
 	var missing []store.MissingAttachment
-	if m.mayLackContent() {
+	if m.mayLackContent() && err == nil {
 		missing, err = m.listMissing()
 	}
 	if status.OnDemand {
@@ -303,7 +318,7 @@ func (m *attachmentManager) getStatus() (*AttachmentStatus, error) {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	status.PendingCount, status.LastError = len(missing), m.lastError
+	status.PendingCount, status.LastError = len(missing)+len(unchecked), m.lastError
 	return status, err
 }
 

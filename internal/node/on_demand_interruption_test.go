@@ -116,6 +116,23 @@ func TestDownloadAndSyncOutlastADiscard(t *testing.T) {
 	})
 }
 
+func TestPinOutlastsADiscard(t *testing.T) {
+	runWithTwoHubs(t, func(t *testing.T, f *fleet, hub, _ *member) {
+		photo := hub.attachPhoto("a")
+		tablet := f.addContinuousTablet("tablet", true, "hub-1")
+		require.NoError(t, tablet.SetPin(databaseName, store.Pin{ID: "a"}, true))
+		waitUntilQuiescent()
+		tablet.edit("a", "other", photo)
+		waitUntilQuiescent()
+		tablet.SetOnline(false)
+		require.NoError(t, tablet.discardRefused("a"))
+		waitUntilQuiescent()
+		tablet.SetOnline(true)
+		waitUntilQuiescent()
+		tablet.requireDownloaded(true, photo)
+	})
+}
+
 func TestReadOutlastsAFailoverOfItsDepot(t *testing.T) {
 	runWithTwoHubs(t, func(t *testing.T, f *fleet, hub, _ *member) {
 		photo := hub.attachPhoto("a")

@@ -3,6 +3,7 @@ package node_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/revtree"
@@ -131,6 +132,57 @@ func TestClientsGetAnEditBeforeItsMissingContent(t *testing.T) {
 			})
 		})
 	}
+}
+
+// runWithMissingContent adds a depot and its clients, which lack the photo of "a" and repeat their requests only once a minute.
+func runWithMissingContent(t *testing.T, test func(t *testing.T, f restoredFleet, depot *member, clients []*member)) {
+	runWithRestoredHubs(t, nil, func(t *testing.T, f restoredFleet) {
+		f.uploadWithoutContent()
+		depot := f.addOnDemandDepot(false, "")
+		link := node.Link{Upstreams: buildURLs("depot"), Channels: []string{"crew"}}
+		ordinary := f.add("ordinary", node.RoleTablet, link)
+		link.OnDemand = true
+		pinning := f.add("pinning", node.RoleTablet, link)
+		waitUntilQuiescent()
+		require.NoError(t, pinning.SetPin(databaseName, store.Pin{ID: "a"}, true))
+		waitUntilQuiescent()
+		for _, client := range []*member{ordinary, pinning} {
+			client.sync()
+			client.requireCaughtUp()
+		}
+		f.holder.setUpstream("depot")
+		test(t, f, depot, []*member{ordinary, pinning})
+	})
+}
+
+func TestReturnedContentSpreadsAtOnce(t *testing.T) {
+	runWithMissingContent(t, func(t *testing.T, f restoredFleet, _ *member, clients []*member) {
+		f.holder.SetOnline(true)
+		time.Sleep(3 * time.Second)
+		for _, m := range append(clients, f.hub1, f.hub2) {
+			m.requireDownloaded(true, f.photo)
+		}
+	})
+}
+
+func TestSyncIsIncompleteWithoutReturnedContent(t *testing.T) {
+	runWithMissingContent(t, func(t *testing.T, f restoredFleet, depot *member, clients []*member) {
+		for _, client := range clients {
+			client.SetAttachmentsPaused(true)
+		}
+		f.holder.SetOnline(true)
+		time.Sleep(time.Second)
+		depot.requireDownloaded(true, f.photo)
+		for _, client := range clients {
+			if client.getStatus().CaughtUp {
+				t.Errorf("%s is caught up without the content that its depot has", client.name)
+			}
+			client.requireSyncFailure("which was missing")
+			client.SetAttachmentsPaused(false)
+			client.sync()
+			client.requireDownloaded(true, f.photo)
+		}
+	})
 }
 
 func TestRewriteOfAMissingAttachmentPermitsDropsAgain(t *testing.T) {

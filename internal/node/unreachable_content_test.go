@@ -8,7 +8,6 @@ import (
 )
 
 func TestHubGetsLostContentThroughADepotThatHasDropped(t *testing.T) {
-	knownbug.ExpectFailure(t, 7, "hub-1 has the content of photo 0: false, expected true")
 	runWithTwoHubs(t, func(t *testing.T, f *fleet, hub1, hub2 *member) {
 		photo := hub1.attachPhoto("a")
 		f.addOnDemandDepot(false, "")

@@ -43,6 +43,8 @@ const (
 	CapabilityWriterNotices
 	// CapabilityLongExclusions raises the list of a ReplicaReport from MaxReportedDeferred to MaxExclusions.
 	CapabilityLongExclusions
+	// CapabilitySoughtLength adds Fetch.SoughtLength.
+	CapabilitySoughtLength
 	capabilityLimit
 )
 

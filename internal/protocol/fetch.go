@@ -23,6 +23,8 @@ type Fetch struct {
 	// HaveSet is the receiver's have set or, with HaveSetRange, a part of it.
 	HaveSet      []byte
 	HaveSetRange *ContentRange
+	// SoughtLength, unless 0, is the length of an attachment that a server has lost. It needs CapabilitySoughtLength.
+	SoughtLength uint64
 }
 
 // ContentRange locates bytes in content that travels in several messages.
@@ -72,8 +74,11 @@ func (m *Fetch) transcode(c *codec) {
 		return
 	}
 	transcodeStream(c, &m.Stream)
-	hasRange := m.HaveSetRange != nil
-	c.transcodeFlags(&m.IsState, &hasRange)
+	hasRange, hasSoughtLength := m.HaveSetRange != nil, m.SoughtLength != 0
+	c.transcodeFlags(&m.IsState, &hasRange, &hasSoughtLength)
+	if hasSoughtLength {
+		c.transcodeVarint(&m.SoughtLength)
+	}
 	c.transcodeBytes(&m.HaveSet)
 	transcodeOptional(c, &m.HaveSetRange, hasRange, transcodeContentRange)
 }

@@ -143,6 +143,9 @@ func (q *fetchQueue) buildFetch(f *fetch) *protocol.Fetch {
 	case len(f.revisions) == 0:
 		if sought := f.download.sought; sought != nil {
 			f.upload, f.failure = q.options.Handle.ResumeSearchDownload(*sought)
+			if f.stream != 0 && q.hasCapability(protocol.CapabilitySoughtLength) {
+				message.SoughtLength = uint64(sought.Length)
+			}
 		} else {
 			f.upload, f.failure = q.options.Handle.ResumeDownload(f.download.id, f.attachment)
 		}

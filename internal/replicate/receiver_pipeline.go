@@ -136,11 +136,7 @@ func (s *session) toleratesFullDisk() bool {
 
 // mergeBatch defers every document of a client's batch that does not fit on the disk.
 func (s *session) mergeBatch(batch store.MergeBatch) ([]store.MergeResult, error) {
-	handle := s.options.Handle
-	if !s.peer.Capabilities.Has(protocol.CapabilityFilter) { // The first capability that release 0.3.0 lacks.
-		handle = handle.WithEarlierReleaseSender()
-	}
-	results, err := handle.Merge(batch)
+	results, err := s.getPeerHandle().Merge(batch)
 	if errors.Is(err, store.ErrDiskFull) && !s.isClient && !batch.FromUpstream && s.toleratesFullDisk() {
 		return slices.Repeat([]store.MergeResult{{Err: err}}, len(batch.Documents)), nil
 	}

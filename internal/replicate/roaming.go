@@ -150,6 +150,9 @@ func (c *checkpointer) moveHint(through uint64) {
 
 // recordMention notes a state of the peer. The digest of a state that could not be rebuilt is 0.
 func (c *checkpointer) recordMention(id string, digest uint64) {
+	if c.peer.Role != tabletRole {
+		c.database.NoteServerChange(id, c.hasUpstreamPeer())
+	}
 	if c.hint != nil {
 		delete(c.hint.unmentioned, id)
 	}

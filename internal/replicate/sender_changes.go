@@ -230,7 +230,7 @@ func (p *pagePusher) readChanges(b *changesBuilder, options store.DeltaOptions) 
 	if !addOffers(indexes[0]) || len(requests) == 0 {
 		return nil
 	}
-	return p.options.Handle.ReadDeltas(b.encoder, requests, options, func(index int, transfer store.Transfer, isEncoded bool) bool {
+	return p.getPeerHandle().ReadDeltas(b.encoder, requests, options, func(index int, transfer store.Transfer, isEncoded bool) bool {
 		if isEncoded {
 			b.nextSent = p.appendSentDocument(b.nextSent, requests[index].ID, &transfer, transfer.IsDelta)
 		}

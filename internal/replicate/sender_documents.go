@@ -45,6 +45,14 @@ func (s *session) getScope() []string {
 	return nil
 }
 
+// getPeerHandle returns the handle that merges the peer's states and reads those for it. It tells the store of an earlier release.
+func (s *session) getPeerHandle() *store.Handle {
+	if !s.peer.Capabilities.Has(protocol.CapabilityFilter) { // The first capability that release 0.3.0 lacks.
+		return s.options.Handle.WithEarlierReleaseSender()
+	}
+	return s.options.Handle
+}
+
 // computeBatchBytes returns the size, before compression, of the documents that are read and compressed together.
 func (s *session) computeBatchBytes() int {
 	switch batchBytes := s.engine.tuning.FrameBytes; {
@@ -76,7 +84,7 @@ func (e *documentEncoder) computeSegmentBytes(index int) int {
 func (e *documentEncoder) readDocuments(batch *documentBatch, requests []store.TransferRequest, batchBytes int) error {
 	batch.documents = make([]protocol.Document, 0, min(len(requests), 128))
 	defer func() { e.reportUnconfirmedRemovals(batch.documents) }()
-	return e.options.Handle.ReadTransfers(requests, e.getScope(), func(index int, transfer store.Transfer) bool {
+	return e.getPeerHandle().ReadTransfers(requests, e.getScope(), func(index int, transfer store.Transfer) bool {
 		document, err := e.convertTransfer(&requests[index], &transfer, batch)
 		if err != nil {
 			document = protocol.Document{Kind: protocol.KindFailure, Data: []byte(err.Error())}

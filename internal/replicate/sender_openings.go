@@ -46,7 +46,7 @@ func (s *fetchServer) startOpenings(stream uint64) {
 // serveOrRelayAttachment downloads content that is left upstream, unless the peer is an upstream.
 // It runs beside the sender's goroutine.
 func (s *fetchServer) serveOrRelayAttachment(ctx context.Context, peer string, m *protocol.Fetch) (*blob.Reader, error) {
-	content, err := s.options.Handle.ServeAttachment(peer, m.ID, m.SHA256)
+	content, err := s.serveAttachment(peer, m)
 	if !errors.Is(err, store.ErrNotDownloaded) {
 		return content, err
 	}
@@ -74,5 +74,14 @@ func (s *fetchServer) openAttachment(f *outgoingFetch) (*blob.Reader, error) {
 	if f.opening != nil {
 		return f.opening.content, f.opening.err
 	}
-	return s.options.Handle.ServeAttachment(s.retention.getPeerGroup(), f.ID, f.SHA256)
+	return s.serveAttachment(s.retention.getPeerGroup(), f.Fetch)
+}
+
+// serveAttachment passes the search of an upstream on to this node's clients, if its own state lacks the reference.
+func (s *fetchServer) serveAttachment(peer string, m *protocol.Fetch) (*blob.Reader, error) {
+	content, err := s.options.Handle.ServeAttachment(peer, m.ID, m.SHA256)
+	if errors.Is(err, store.ErrNotFound) && s.options.Linked && m.SoughtLength > 0 && m.SoughtLength <= blob.MaxLength && s.local.Role != tabletRole {
+		return s.database.RelaySearch(store.SoughtAttachment{ID: m.ID, SHA256: m.SHA256, Length: int64(m.SoughtLength)})
+	}
+	return content, err
 }

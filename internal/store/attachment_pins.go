@@ -56,7 +56,8 @@ func (d *Database) RemoveObsoletePins() error {
 	var obsolete []MetadataEntry
 	for _, pin := range pins {
 		err = errors.Join(err, d.readLocked(pin.ID, func(_ *reader, pointer *layout.Header) error {
-			if pointer.Exists() && pointer.IsEvicted() {
+			// A discard leaves an eviction marker too, until an upstream has answered its refetch.
+			if marker := d.refetches.find(pin.ID); pointer.Exists() && pointer.IsEvicted() && (!marker.isPending || len(marker.discarded) == 0) {
 				obsolete = append(obsolete, MetadataEntry{Key: pin.getKey()})
 			}
 			return nil

@@ -120,6 +120,17 @@ func (h *Handle) SearchClientsForUpstream(id string, sha [32]byte) {
 	}
 }
 
+// RelaySearch answers an upstream that seeks content which the local state of the document, or its eviction marker, does not refer to.
+// It returns ErrNotDownloaded, and asks the document's readers, until one of them has sent the content.
+func (d *Database) RelaySearch(sought SoughtAttachment) (*blob.Reader, error) {
+	defer d.blobs.Protect(sought.SHA256)()
+	if d.newRelayHandle(sought.ID).hasSentBlob(sought.SHA256) && !d.blobs.IsAbsent(sought.SHA256) {
+		return d.openBlob(sought.SHA256)
+	}
+	_, err := d.searchClients(sought.ID, sought.getAttachment())
+	return nil, cmp.Or(err, ErrNotDownloaded)
+}
+
 // RecordSearchProgress restarts the SearchTimeout of sought.
 func (d *Database) RecordSearchProgress(sought SoughtAttachment) {
 	table := &d.onDemand.searches

@@ -28,7 +28,7 @@ type DeltaOptions struct {
 // ReadDeltas appends an entry to encoder for each request in order, from durable states, until
 // visit returns false. visit may finish the block, must do so when it is full, and must not block.
 //
-// A document that is absent, outside the scope, wide, damaged or too large has no entry, and is
+// A document that is absent, outside the scope, wide, damaged, possibly withheld or too large has no entry, and is
 // left to ReadTransfers. For any other, t is as in ReadTransfers, but has no Data.
 func (h *Handle) ReadDeltas(encoder *delta.Encoder, requests []DeltaRequest, options DeltaOptions, visit func(index int, t Transfer, isEncoded bool) (more bool)) error {
 	source := h.newTransferSource(options.Scope)
@@ -88,7 +88,7 @@ func (s *transferSource) findPlainRecord(r *reader, request *DeltaRequest) (stor
 		}
 		sequence = pointer.Sequence
 	}
-	if !s.isPlainRecord(&stored) {
+	if !s.isPlainRecord(&stored) || s.withholding.mayApply(request.ID) {
 		return layout.Record{}, 0, nil
 	}
 	return stored, sequence, nil

@@ -23,6 +23,8 @@ type lostAttachmentSet struct {
 	// reportCounts lets a removal detect a report that followed its own check.
 	reportCounts map[string]int
 	added        *notify.Latch
+	// recheckCounts holds the documents whose missing content an upstream may have by now. Each new reason increments the count.
+	recheckCounts map[string]int
 	// replicaLoss is set by AnnounceReplicaLoss.
 	replicaLoss atomic.Pointer[notify.Latch]
 }
@@ -37,6 +39,28 @@ func (s *lostAttachmentSet) addCandidate(id string) {
 	if s.reportCounts[id] == 1 {
 		s.announceAdditionLocked()
 	}
+}
+
+func (s *lostAttachmentSet) addRecheck(id string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.recheckCounts == nil {
+		s.recheckCounts = map[string]int{}
+	}
+	s.recheckCounts[strings.Clone(id)]++
+}
+
+func (s *lostAttachmentSet) copyRechecks() map[string]int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return maps.Clone(s.recheckCounts)
+}
+
+// removeRechecks takes a result of copyRechecks, and spares the documents that have had a new reason since.
+func (s *lostAttachmentSet) removeRechecks(counts map[string]int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	maps.DeleteFunc(s.recheckCounts, func(id string, count int) bool { return counts[id] == count })
 }
 
 // announceAddition sets the latch of watchCandidates.

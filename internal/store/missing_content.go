@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -44,7 +45,9 @@ func (t *transaction) setMissingMarker(id string, attachment revtree.Attachment)
 
 func (d *Database) loadMissingMarkers() error {
 	return d.engine.Scan(kv.NewPrefixRange(d.space.AppendKey(nil, layout.KindMetadata, missingMarkerPrefix)), func(key, _ []byte) error {
-		d.refetches.lost.addCandidate(string(key[min(len(key), layout.KeyPrefixLength+len(missingMarkerPrefix)+sha256.Size):]))
+		id := string(key[min(len(key), layout.KeyPrefixLength+len(missingMarkerPrefix)+sha256.Size):])
+		d.refetches.lost.addCandidate(id)
+		d.refetches.lost.addRecheck(id)
 		return nil
 	})
 }
@@ -174,6 +177,53 @@ func (d *Database) IsWithheldFromReplicators(id string, state *revtree.State) bo
 	return false
 }
 
+// errWithheld is what a node of an earlier release gets instead of a state. It ignores RequiresProof, and would take the content from any document.
+var errWithheld = errors.New("the content of an attachment is missing, so nodes of 0.3.0 and earlier get the document only once it has arrived")
+
+// A withholding selects the states that a node of an earlier release must not get. The zero value selects none.
+type withholding struct {
+	database *Database
+	// earlierIDs holds the sorted documents that may have lacked content before any record was read.
+	earlierIDs []string
+}
+
+func (d *Database) newWithholding(isForEarlierRelease bool) withholding {
+	if !isForEarlierRelease {
+		return withholding{}
+	}
+	return withholding{d, d.ListDamagedDocuments(math.MaxInt)}
+}
+
+// mayApply must follow the read of the state of id.
+func (w withholding) mayApply(id string) bool {
+	_, wasIncomplete := slices.BinarySearch(w.earlierIDs, id)
+	return wasIncomplete || w.database != nil && w.database.MayLackContent(id)
+}
+
+// checkState returns errWithheld if the state of id at sequence has an unproven reference, or was replaced and so may have had one.
+func (w withholding) checkState(id string, sequence uint64) error {
+	if !w.mayApply(id) {
+		return nil
+	}
+	return w.database.readLocked(id, func(r *reader, pointer *layout.Header) error {
+		if pointer.Sequence != sequence {
+			return errWithheld
+		}
+		state, err := r.loadState(id, pointer)
+		if err != nil {
+			return err
+		}
+		for sha := range state.CountBlobs() {
+			if isMissing, err := r.containsKey(w.database.buildAttachmentKey(missingMarkerPrefix, sha, id)); isMissing || err != nil {
+				if reference, _ := findReference(state, sha); reference.RequiresProof || err != nil {
+					return cmp.Or(err, errWithheld)
+				}
+			}
+		}
+		return nil
+	})
+}
+
 // isContentMissing takes no lock. It is false after a failed read, so that the caller tries to open the content.
 func (d *Database) isContentMissing(id string, sha [32]byte) (isMissing bool) {
 	_ = d.read(func(r *reader) (err error) {
@@ -220,14 +270,47 @@ func (d *Database) RecoverMissingContent(ctx context.Context) error {
 	for _, id := range ids {
 		d.WithAccess(FullAccess).findLostAttachments(id, true) // It forgets a document that has lost the attachment.
 	}
+	rechecks := d.refetches.lost.copyRechecks()
 	missing, err := d.ListMissingContent()
+	if err != nil {
+		return err
+	}
 	for _, request := range missing {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		err = cmp.Or(err, d.downloadMissingContent(ctx, request))
+		failure := d.downloadMissingContent(ctx, request)
+		if err = cmp.Or(err, failure); failure != nil && !errors.Is(failure, ErrAbsentInFleet) && !errors.Is(failure, ErrAbsentOnServer) {
+			d.refetches.lost.addRecheck(request.ID)
+		}
 	}
+	d.refetches.lost.removeRechecks(rechecks)
 	return err
+}
+
+// NoteServerChange takes each document in the feed of a server, which lists it again once missing content has arrived there.
+func (d *Database) NoteServerChange(id string, isUpstream bool) {
+	if d.MayLackContent(id) {
+		if isUpstream {
+			d.refetches.lost.addRecheck(id)
+		}
+		d.refetches.lost.announceAddition()
+	}
+}
+
+// ListUncheckedContent returns those of ListMissingContent that no upstream is known to still lack. Without includesUnpinned, only pinned ones.
+func (d *Database) ListUncheckedContent(includesUnpinned bool) ([]AttachmentRequest, error) {
+	rechecks, isPinned := d.refetches.lost.copyRechecks(), map[MissingAttachment]bool{}
+	if len(rechecks) == 0 {
+		return nil, nil
+	}
+	missing, err := d.ListMissingContent()
+	if err == nil && !includesUnpinned {
+		err = d.visitPinnedBlobs(func(sha [32]byte, id string) { isPinned[MissingAttachment{id, sha}] = true })
+	}
+	return slices.DeleteFunc(missing, func(request AttachmentRequest) bool {
+		return rechecks[request.ID] == 0 || !includesUnpinned && !isPinned[MissingAttachment{request.ID, request.Attachment.SHA256}]
+	}), err
 }
 
 // downloadMissingContent requires a server to send the content even if another document has the file, unless id is known to have had it.

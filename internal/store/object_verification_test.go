@@ -107,6 +107,23 @@ func TestRestoreHoldsItsObjects(t *testing.T) {
 	openFixture(t, options).requireContent("a", attachment, "content")
 }
 
+func TestRestoreIntoAWrongBucketHoldsItsObjectsAtTheStart(t *testing.T) {
+	server := new(objecttest.Server)
+	f := openObjectFixture(t, vfs.NewCrashableMem(), server, 1)
+	attachment := f.putAttachments("a", "a", "content")[0]
+	var backup bytes.Buffer
+	require.NoError(t, f.store.BackupReferences(t.Context(), &backup, "backup"))
+	fs := vfs.NewCrashableMem()
+	require.NoError(t, Restore(&backup, Options{FS: fs, Directory: fixtureDirectory, Objects: new(objecttest.Server)}))
+	restored := openObjectFixture(t, fs, server, 2)
+
+	require.NoError(t, f.store.bucket.ReleaseHold(t.Context(), "backup"))
+	f.putAttachments("a", "a")
+	requireEqual(t, "objects of the restored directory", f.compactAndCountObjects(), 1)
+	restored.requireContent("a", attachment, "content")
+	requireEqual(t, "the alarm is raised", restored.store.Damage() != nil, true)
+}
+
 func TestCloneOfARunningNodeWaitsForTheOriginalsHold(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server, fs := new(objecttest.Server), vfs.NewCrashableMem()

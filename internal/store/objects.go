@@ -96,7 +96,14 @@ func (s *Store) holdRestoredObjects() error {
 	for _, blobs := range s.blobStores {
 		stores = append(stores, blobs.Store)
 	}
-	return s.bucket.HoldInheritedObjects(context.Background(), stores)
+	err := s.bucket.HoldRestoredObjects(context.Background(), stores)
+	if errors.Is(err, blob.ErrNotFound) {
+		// The documents must be restorable after the loss of the bucket.
+		s.RecordDamage(DamageEvent{Problem: "the bucket lacked an object of the backup at its restore; if the bucket or the prefix was wrong, " +
+			"keep the backup's hold until the node runs with the right one and shows no hold_pending"})
+		return nil
+	}
+	return err
 }
 
 // getObjectRetention is longer after an unclean start, since the directory may be a snapshot of a running node.

@@ -121,6 +121,11 @@ func (h *Handle) ReadTransfers(requests []TransferRequest, scope []string, visit
 			if err != nil {
 				return err
 			}
+			if transfer.Data != nil {
+				if err := source.withholding.checkState(requests[index].ID, transfer.Sequence); err != nil {
+					transfer = Transfer{Err: err}
+				}
+			}
 			if !visit(index, transfer) {
 				break
 			}
@@ -138,11 +143,15 @@ type transferSource struct {
 	// scope is already limited to the read grants.
 	scope, subscription layout.ChannelSet
 	buffer              []byte
+	withholding         withholding
 }
 
 func (h *Handle) newTransferSource(scope []string) transferSource {
 	h.database.engine.store.metrics.transferReadCount.Add(1)
-	return transferSource{handle: h, scope: layout.NewChannelSet(scope, scope == nil).Intersect(h.read), subscription: *h.database.subscription.Load()}
+	return transferSource{
+		handle: h, scope: layout.NewChannelSet(scope, scope == nil).Intersect(h.read), subscription: *h.database.subscription.Load(),
+		withholding: h.database.newWithholding(h.hasEarlierReleaseSender),
+	}
 }
 
 // isPlainRecord reports whether stored is a narrow, visible state inside the scope.
