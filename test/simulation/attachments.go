@@ -75,7 +75,11 @@ func (p *process) checkAttachments(handle *store.Handle, d *document, o *observa
 			isChecked[attachment.SHA256] = true
 			content, readErr := readAttachment(handle, d.ID, attachment.SHA256)
 			// checkMissingContent judges ErrContentMissing once every holder is connected.
-			if errors.Is(readErr, store.ErrNotDownloaded) && p.wasOnDemand.Load() || errors.Is(readErr, store.ErrContentMissing) && p.fleet.configuration.HasOnDemandLinks {
+			isMissing := errors.Is(readErr, store.ErrContentMissing)
+			if isMissing && !p.fleet.mayHaveLostContent() {
+				p.reportFailure("%s: attachment %s of leaf %v is missing, although no fault has destroyed content", d.ID, attachment.Name, leaf)
+			}
+			if isMissing || errors.Is(readErr, store.ErrNotDownloaded) && p.wasOnDemand.Load() {
 				continue
 			}
 			if readErr == nil {

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,18 +11,22 @@ import (
 	"github.com/portmere/coppice/internal/store"
 )
 
-// checkMissingContent fails while the process reports content as missing, unless a server has lost
-// data or ended a retention, and no node has that content for the document.
-func (p *process) checkMissingContent(handle *store.Handle) error {
-	f, mayHaveLostContent := p.fleet, false
+// mayHaveLostContent reports whether a server has lost data or ended a retention. Nothing else explains missing content.
+func (f *fleet) mayHaveLostContent() (mayHaveLost bool) {
 	f.withLock(func() {
-		mayHaveLostContent = time.Since(f.startTime) >= store.AttachmentRetention ||
+		mayHaveLost = time.Since(f.startTime) >= store.AttachmentRetention ||
 			slices.ContainsFunc(f.replicas, func(r *replica) bool { return r.role != node.RoleTablet && (r.hasLostDisk || r.isDamaged.Load()) })
 	})
+	return mayHaveLost && f.configuration.HasOnDemandLinks
+}
+
+// checkMissingContent fails while the process reports content as missing, unless mayHaveLostContent and no node has it for the document.
+func (p *process) checkMissingContent(handle *store.Handle) error {
+	f := p.fleet
 	missing, err := handle.Database().ListMissingContent()
 	for _, request := range missing {
 		f.countEvent("missing content")
-		if !mayHaveLostContent {
+		if !f.mayHaveLostContent() {
 			return fmt.Errorf("%s, although no fault has destroyed content", store.DescribeMissingContent(request))
 		} else if holders := f.listContentHolders(request.ID, request.Attachment.SHA256); len(holders) > 0 {
 			return fmt.Errorf("%s, although %v have it", store.DescribeMissingContent(request), holders)
@@ -30,14 +35,14 @@ func (p *process) checkMissingContent(handle *store.Handle) error {
 	return err
 }
 
-// listContentHolders returns the running nodes that can read the content as an attachment of id, which may be hidden.
+// listContentHolders returns the running nodes that can read the content as an attachment of id, which may be hidden, or that retain it for id.
 func (f *fleet) listContentHolders(id string, sha [32]byte) (names []string) {
 	for _, p := range f.listProcesses() {
 		if !p.beginTask() {
 			continue
 		}
 		if handle := p.getReadyHandle(); handle != nil {
-			if _, err := readAttachment(handle.WithHidden(), id, sha); err == nil {
+			if _, err := readAttachment(handle.WithHidden(), id, sha); err == nil || isRetained(handle, id, sha) {
 				names = append(names, p.name)
 			}
 		}
@@ -46,19 +51,39 @@ func (f *fleet) listContentHolders(id string, sha [32]byte) (names []string) {
 	return names
 }
 
-// isIncompleteOnHub reports whether the first hub lacks content of id, which exempts it from drops and evictions.
-func (f *fleet) isIncompleteOnHub(id string) bool {
+// isRetained reports whether the database of handle retains an intact file for id.
+func isRetained(handle *store.Handle, id string, sha [32]byte) bool {
+	database, keySuffix := handle.Database(), append(sha[:], id...)
+	for afterKey := []byte(nil); ; {
+		page, _ := database.WithAccess(store.FullAccess).ListRetentions(afterKey) // A store that has failed holds nothing.
+		if len(page) == 0 {
+			return false
+		} else if slices.ContainsFunc(page, func(retention store.Retention) bool { return bytes.HasSuffix(retention.Key, keySuffix) }) {
+			_, err := database.Blobs().Verify(sha)
+			return err == nil
+		}
+		afterKey = page[len(page)-1].Key
+	}
+}
+
+// listMissingOnHub returns the content of id that the first hub reports as missing.
+func (f *fleet) listMissingOnHub(id string) (digests [][32]byte) {
 	hub := f.replicas[0].getProcess()
 	if hub == nil || !hub.beginTask() {
-		return false
+		return nil
 	}
 	defer hub.tasks.Done()
 	handle := hub.getReadyHandle()
 	if handle == nil {
-		return false
+		return nil
 	}
 	missing, _ := handle.Database().ListMissingContent() // A failure exempts nothing.
-	return slices.ContainsFunc(missing, func(request store.AttachmentRequest) bool { return request.ID == id })
+	for _, request := range missing {
+		if request.ID == id {
+			digests = append(digests, request.Attachment.SHA256)
+		}
+	}
+	return digests
 }
 
 // omitMissingContentEvents returns damage without the reports of missing content, which checkMissingContent judges.

@@ -106,7 +106,10 @@ func (p *process) fetchAttachments(d *document) error {
 				p.fleet.countEvent("download on demand")
 			}
 			reader, err := handle.FetchAttachment(p.lifetime, d.ID, attachment.SHA256)
-			if errors.Is(err, store.ErrContentMissing) && p.fleet.isIncompleteOnHub(d.ID) {
+			if errors.Is(err, store.ErrContentMissing) && !p.fleet.mayHaveLostContent() {
+				p.reportFailure("%s: attachment %s of leaf %v is missing, although no fault has destroyed content", d.ID, attachment.Name, leaf)
+			}
+			if errors.Is(err, store.ErrContentMissing) && slices.Contains(p.fleet.listMissingOnHub(d.ID), attachment.SHA256) {
 				continue // checkMissingContent judges the hub.
 			} else if err != nil {
 				return err
@@ -204,7 +207,7 @@ func (p *process) checkOnDemandProgress() error {
 		isExempt := map[[32]byte]bool{}
 		for _, d := range f.documents {
 			if o := p.observeDocument(d); o != nil {
-				isIncomplete := f.isIncompleteOnHub(d.ID)
+				isIncomplete := len(f.listMissingOnHub(d.ID)) > 0 // A report excludes the whole document from evictions.
 				for _, leaf := range o.leaves {
 					for _, attachment := range leaf.Attachments {
 						isExempt[attachment.SHA256] = isExempt[attachment.SHA256] || isIncomplete
