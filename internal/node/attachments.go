@@ -44,6 +44,8 @@ type attachmentManager struct {
 	wake chan struct{}
 	// peerAnswers wakes runRetentionCopies.
 	peerAnswers chan struct{}
+	// recoveryCopies parallels link.groups.
+	recoveryCopies []recoveryCopy
 
 	mutex     sync.Mutex
 	downloads map[downloadKey]*download
@@ -54,7 +56,7 @@ type attachmentManager struct {
 
 func (m *attachmentManager) initialize(l *link) {
 	m.link, m.wake, m.downloads, m.eviction.replicatedSequences = l, make(chan struct{}, 1), map[downloadKey]*download{}, map[string]uint64{}
-	m.peerAnswers = make(chan struct{}, 1)
+	m.peerAnswers, m.recoveryCopies = make(chan struct{}, 1), make([]recoveryCopy, len(l.groups))
 }
 
 func (m *attachmentManager) mayLackContent() bool {
@@ -77,7 +79,7 @@ func (m *attachmentManager) start() {
 			l.sessions.Go(m.runContentRecovery)
 		}
 	}
-	if isFullReplica(l.node.options.Role, l.settings.Channels) && l.settings.Database != authDatabase && !l.isManual() {
+	if m.copiesRetentions() && !l.isManual() {
 		l.sessions.Go(m.runRetentionCopies)
 	}
 	if l.database.SetEvictor(nil); m.isOnDemand() {

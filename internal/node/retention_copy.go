@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -27,6 +29,30 @@ const (
 	retentionPageTimeout  = time.Minute
 )
 
+// A recoveryCopy follows the copy of one source's retentions, which must begin after that source has delivered its documents.
+type recoveryCopy struct{ isRequested, isDone atomic.Bool }
+
+func (m *attachmentManager) copiesRetentions() bool {
+	l := m.link
+	return isFullReplica(l.node.options.Role, l.settings.Channels) && l.settings.Database != authDatabase
+}
+
+// awaitsRetentions follows a delivery of source. It reports whether a recovery still lacks what that source retains, and then requests the copy.
+func (m *attachmentManager) awaitsRetentions(source int) bool {
+	l, state := m.link, &m.recoveryCopies[source]
+	if !m.copiesRetentions() || l.isManual() || !l.database.NeedsRecovery() || !l.database.HasOnDemandNodes() || state.isDone.Load() {
+		return false
+	}
+	state.isRequested.Store(true)
+	notify.Send(m.peerAnswers)
+	return true
+}
+
+// isFinalCopyError reports a retention that a recovery must do without: it does not fit, or its file is gone.
+func isFinalCopyError(err error) bool {
+	return errors.Is(err, store.ErrDiskFull) || errors.Is(err, store.ErrAbsentOnServer) || errors.Is(err, store.ErrInvalidArgument)
+}
+
 // runRetentionCopies copies what the peers or upstreams of a hub retain, whenever one has answered.
 func (m *attachmentManager) runRetentionCopies() {
 	l := m.link
@@ -42,12 +68,16 @@ func (m *attachmentManager) runRetentionCopies() {
 			return
 		}
 		var err error
-		for _, group := range l.groups {
+		for source, group := range l.groups {
 			l.mutex.Lock()
 			index := slices.IndexFunc(group.urls, func(serverURL string) bool { return group.connected && remote.RedactURL(serverURL) == group.server })
 			l.mutex.Unlock()
 			if index >= 0 && l.database.HasOnDemandNodes() {
-				err = errors.Join(err, l.node.supervisor.RunOnline(l.lifetime, func(ctx context.Context) error { return m.copyRetentions(ctx, group.urls[index]) }))
+				isRequested := m.recoveryCopies[source].isRequested.Load()
+				failure := l.node.supervisor.RunOnline(l.lifetime, func(ctx context.Context) error { return m.copyRetentions(ctx, group.urls[index]) })
+				if err = errors.Join(err, failure); isRequested && (failure == nil || isFinalCopyError(failure)) {
+					m.recoveryCopies[source].isDone.Store(true)
+				}
 			}
 		}
 		if err != nil && retryDelay == 0 && l.lifetime.Err() == nil {
@@ -62,19 +92,19 @@ func (m *attachmentManager) runRetentionCopies() {
 	}
 }
 
-// copyRetentions goes on after a retention that fails, and returns the first such error.
+// copyRetentions goes on after a retention that fails, and returns the first such error, preferring one that is not final.
 func (m *attachmentManager) copyRetentions(ctx context.Context, serverURL string) (firstError error) {
 	for afterKey := []byte(nil); ; {
 		page, err := m.requestRetentions(ctx, serverURL, afterKey)
 		if code := remote.GetStatusCode(err); code == http.StatusBadRequest || code == http.StatusForbidden {
 			return nil // The server's release lists none, or not for this credential.
 		} else if err != nil || len(page) == 0 {
-			return errors.Join(firstError, err)
+			return cmp.Or(err, firstError)
 		}
 		for _, retention := range page {
 			if err := m.link.database.CopyRetention(ctx, retention); ctx.Err() != nil {
 				return context.Cause(ctx)
-			} else if firstError == nil {
+			} else if firstError == nil || err != nil && isFinalCopyError(firstError) {
 				firstError = err
 			}
 		}

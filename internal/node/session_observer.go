@@ -200,7 +200,10 @@ func (o *sessionObserver) observeProgress(progress replicate.Progress) {
 		l.groups[o.source].hasDeliveredRecords.Store(true)
 		l.node.supersedeLostUsers()
 	}
-	l.gate.reportEvent(session.delivery)
+	delivery := session.delivery
+	// Like a shared delivery, one that precedes the copy ends no recovery, and the gate pulls again.
+	delivery.IsShared = delivery.IsShared || delivery.Coverage == nil && l.attachments.awaitsRetentions(o.source)
+	l.gate.reportEvent(delivery)
 }
 
 // describeUnappliedRecords returns "" if none of totalCount records, of which listed are some, may withdraw access.

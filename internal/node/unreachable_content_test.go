@@ -3,7 +3,6 @@ package node_test
 import (
 	"testing"
 
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -28,7 +27,6 @@ func TestHubGetsLostContentThroughADepotThatHasDropped(t *testing.T) {
 }
 
 func TestReadyHubHasCopiedTheRetainedAttachments(t *testing.T) {
-	knownbug.ExpectFailure(t, 10, "hub-1 has the content of photo 0: false, expected true")
 	runWithTwoHubs(t, func(t *testing.T, f *fleet, hub1, hub2 *member) {
 		photo := hub1.attachPhoto("a")
 		f.addContinuousTablet("tablet", true, "hub-2")
