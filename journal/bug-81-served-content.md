@@ -10,4 +10,5 @@
 
 **Cost.** Staged copies may take 512 MiB of disk for each credential that is downloading, down to the reserve.
 
-**Left.** A server still keeps one lease in memory for each peer and attachment, for up to 10 minutes. `TestPeersShareTheLeasesOfOneState` is expected to fail.
+**Second fix.** A server kept one lease for each peer and attachment. A peer now has one for each document, and all peers share those of a state's attachments: `TestPeersShareTheLeasesOfOneState`.
+Beyond 4,096 documents a peer loses the older half, which at worst repeats the transfer of a superseded state: `TestLeasesOfOnePeerAreBounded`.

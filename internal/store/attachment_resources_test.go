@@ -109,7 +109,6 @@ func TestTabletWithAlmostNoFreeSpaceRegainsSpace(t *testing.T) {
 }
 
 func TestPeersShareTheLeasesOfOneState(t *testing.T) {
-	knownbug.ExpectFailure(t, 81, "leases = 300, expected at most 103")
 	f := newFixture(t)
 	photos := f.putAttachments("a", "crew", "1", "2", "3")
 	for peer := range 100 {
@@ -119,5 +118,34 @@ func TestPeersShareTheLeasesOfOneState(t *testing.T) {
 	}
 	if actual := f.db.blobIndex.leases.count.Load(); actual > 103 {
 		t.Errorf("leases = %d, expected at most 103", actual)
+	}
+	f.putAttachments("a", "crew")
+	for peer := range 99 {
+		f.ReleaseServedAttachments(fmt.Sprint(peer))
+	}
+	require.NoError(t, f.db.Compact(t.Context()))
+	content, err := f.ServeAttachment("99", "a", photos[2].SHA256)
+	require.NoError(t, err)
+	require.NoError(t, content.Close())
+	f.ReleaseServedAttachments("99")
+	requireEqual(t, "leases after the last release", f.db.blobIndex.leases.count.Load(), 0)
+}
+
+func TestLeasesOfOnePeerAreBounded(t *testing.T) {
+	f := newFixture(t)
+	photo := f.putBlob("photo", "pixels")
+	edits := make([]Edit, maxServedStateCount*3/2)
+	for index := range edits {
+		edits[index] = Edit{ID: fmt.Sprint(index), Attachments: []revtree.Attachment{photo}}
+	}
+	_, err := f.Write(edits)
+	require.NoError(t, err)
+	for _, edit := range edits {
+		content, err := f.ServeAttachment("peer", edit.ID, photo.SHA256)
+		require.NoError(t, err)
+		require.NoError(t, content.Close())
+	}
+	if actual := f.db.blobIndex.leases.count.Load(); actual > 2*maxServedStateCount {
+		t.Errorf("leases = %d, expected at most %d", actual, 2*maxServedStateCount)
 	}
 }

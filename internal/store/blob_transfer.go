@@ -1,9 +1,12 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -229,18 +232,58 @@ func (h *Handle) ServeAttachment(peer, id string, sha [32]byte) (*blob.Reader, e
 	return d.watchDamage(sha, content, err)
 }
 
-// listServedState returns the leases of the holder and the document of key, if key is one of them. It
-// returns only key while that needs no renewal: all were renewed together, so a fetch does not visit them all.
+// A peer has one lease for each document that it fetches, whose sha is the hash of the state's blobs. The leases
+// of those blobs belong to buildStateHolder, so that all peers share them.
+
+// maxServedStateCount bounds the leases of one peer.
+const maxServedStateCount = 4096
+
+func buildStateHolder(stateHash [32]byte) leaseHolder {
+	return leaseHolder{leaseServe, "\x00state " + string(stateHash[:])}
+}
+
+// listServedState returns the peer's lease of a state that has the blob of key, and the leases of that state's blobs.
+// It returns only the first while they need no renewal: all were renewed together, so a fetch does not visit them all.
 func (x *blobIndex) listServedState(key leaseKey) []leaseKey {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	l, isLeased := x.leases.entries[key]
-	if age := time.Since(l.lastUse).Abs(); !isLeased || age >= serveLeaseTimeout {
-		return nil
-	} else if age < leaseRenewalInterval {
-		return []leaseKey{key}
+	t := &x.leases
+	for _, stateKey := range t.listServedKeys(key) {
+		holder := buildStateHolder(stateKey.sha)
+		blobLease, isLeased := t.entries[leaseKey{leaseHolder: holder, id: key.id, sha: key.sha}]
+		switch {
+		case !isLeased || time.Since(t.entries[stateKey].lastUse).Abs() >= serveLeaseTimeout:
+		case time.Since(blobLease.lastUse).Abs() < leaseRenewalInterval:
+			return []leaseKey{stateKey}
+		default:
+			return slices.AppendSeq([]leaseKey{stateKey}, maps.Keys(t.byHolder[holder]))
+		}
 	}
-	return x.leases.listServedKeys(key)
+	return nil
+}
+
+// addUnsharedBlobs returns stateKeys, which are leases of one peer, and the leases of the blobs of each state that no other peer has.
+func (t *leaseTable) addUnsharedBlobs(stateKeys []leaseKey) []leaseKey {
+	keys := slices.Clone(stateKeys)
+	for _, stateKey := range stateKeys {
+		if len(t.byBlob[stateKey.sha]) == 1 {
+			keys = slices.AppendSeq(keys, maps.Keys(t.byHolder[buildStateHolder(stateKey.sha)]))
+		}
+	}
+	return keys
+}
+
+// listReplacedStates returns the peer's other leases of the document of stateKey and, beyond maxServedStateCount, the older half of its leases.
+func (t *leaseTable) listReplacedStates(stateKey leaseKey) []leaseKey {
+	keys := t.listServedKeys(stateKey)
+	if held := t.byHolder[stateKey.leaseHolder]; len(held) > maxServedStateCount {
+		others := t.selectKeys(held, func(other leaseKey, _ lease) bool { return other.id != stateKey.id })
+		slices.SortFunc(others, func(a, b leaseKey) int {
+			return cmp.Or(t.entries[a].lastUse.Compare(t.entries[b].lastUse), cmp.Compare(a.id, b.id))
+		})
+		keys = append(keys, others[:len(others)/2]...)
+	}
+	return slices.DeleteFunc(keys, func(other leaseKey) bool { return other == stateKey })
 }
 
 // listServedKeys returns the leases of the holder and the document of key.
@@ -260,14 +303,20 @@ func (h *Handle) leaseServedState(key leaseKey) error {
 		if blobs[key.sha] == 0 {
 			return ErrNotFound
 		}
-		x.releaseLeases(func(leases *leaseTable) []leaseKey {
-			return slices.DeleteFunc(leases.listServedKeys(key), func(other leaseKey) bool { return blobs[other.sha] > 0 })
-		})
-		var keys []leaseKey
-		for sha := range blobs {
-			keys = append(keys, leaseKey{leaseHolder: key.leaseHolder, id: key.id, sha: sha})
+		digests := slices.SortedFunc(maps.Keys(blobs), func(a, b [32]byte) int { return bytes.Compare(a[:], b[:]) })
+		hashed := layout.AppendField(nil, key.id)
+		for _, sha := range digests {
+			hashed = append(hashed, sha[:]...)
+		}
+		stateKey := leaseKey{leaseHolder: key.leaseHolder, id: key.id, sha: sha256.Sum256(hashed)}
+		keys, holder := []leaseKey{stateKey}, buildStateHolder(stateKey.sha)
+		for _, sha := range digests {
+			keys = append(keys, leaseKey{leaseHolder: holder, id: key.id, sha: sha})
 		}
 		x.renewLeases(keys, false)
+		x.releaseLeases(func(leases *leaseTable) []leaseKey {
+			return leases.addUnsharedBlobs(leases.listReplacedStates(stateKey))
+		})
 		return nil
 	}
 	err := h.View(key.id, func(d *Document) error {
@@ -291,7 +340,7 @@ func (h *Handle) leaseServedState(key leaseKey) error {
 func (h *Handle) ReleaseServedAttachments(peer string) {
 	if x := &h.database.blobIndex; x.leases.count.Load() > 0 {
 		x.releaseLeases(func(leases *leaseTable) []leaseKey {
-			return leases.selectKeys(leases.byHolder[h.buildServeHolder(peer)], func(leaseKey, lease) bool { return true })
+			return leases.addUnsharedBlobs(slices.Collect(maps.Keys(leases.byHolder[h.buildServeHolder(peer)])))
 		})
 	}
 }
