@@ -10,13 +10,13 @@ import (
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 	"github.com/portmere/coppice/test/revtreetest"
 )
 
-func TestMissingContentIsReportedAndStopsNoStockReplicator(t *testing.T) {
-	s, content := startTestServer(t), []byte("photo")
-	s.expect(http.StatusCreated, "PUT", "/db/foreign/photo", string(content))
+// putWithoutContent stores the document "order", whose attachment "photo" has a missing marker.
+func (s *testServer) putWithoutContent(t *testing.T, content []byte) revtree.Leaf {
 	photo := revtree.Attachment{
 		Name: "photo", ContentType: "image/jpeg", Length: int64(len(content)), SHA256: sha256.Sum256(content), MD5: md5.Sum(content), RevisionPosition: 1, RequiresProof: true,
 	}
@@ -30,6 +30,32 @@ func TestMissingContentIsReportedAndStopsNoStockReplicator(t *testing.T) {
 	})
 	require.NoError(t, err)
 	require.NoError(t, results[0].Err)
+	return leaf
+}
+
+func TestRelayCopiesADocumentWithMissingContent(t *testing.T) {
+	t.Parallel()
+	source, relay, target := startTestServer(t), startTestServer(t), startTestServer(t)
+	source.putWithoutContent(t, []byte("photo"))
+	request := fmt.Sprintf(`{"source":"%s/db","target":"%s/db"}`, source.getAdminURL(), target.getAdminURL())
+	relay.expect(http.StatusOK, "POST", "/_replicate", request).check("docs_read", "1").check("docs_written", "1")
+	target.get("/db/order").check("_attachments.photo.revpos", "1")
+	expectEqual(t, "the relay has an alarm", relay.node.Store().Damage() != nil, false)
+}
+
+// The export command reads this listing.
+func TestListingWithAttachmentsOutlastsMissingContent(t *testing.T) {
+	knownbug.ExpectFailure(t, 49, "status 503, expected 200")
+	s := startTestServer(t)
+	s.putWithoutContent(t, []byte("photo"))
+	s.put("/db/other", `{}`)
+	s.get("/db/_all_docs?include_docs=true&attachments=true").check("rows.*.id", "order other")
+}
+
+func TestMissingContentIsReportedAndStopsNoStockReplicator(t *testing.T) {
+	s, content := startTestServer(t), []byte("photo")
+	s.expect(http.StatusCreated, "PUT", "/db/foreign/photo", string(content))
+	leaf := s.putWithoutContent(t, content)
 
 	s.get("/db/order").check("_attachments.photo.revpos", "1")
 	s.expect(http.StatusServiceUnavailable, "GET", "/db/order/photo", "").check("error", "not_downloaded")

@@ -29,7 +29,7 @@ const (
 // ErrAbsentOnServer reports that a server has no such content for the requester, and ErrAbsentInFleet
 // that neither have the servers and clients that it has asked. Any other failure leaves that open.
 var (
-	ErrAbsentOnServer = errors.New("the server lacks the content")
+	ErrAbsentOnServer = errors.New("the server lacks the content, or this node may not read its document there")
 	ErrAbsentInFleet  = errors.New("no connected node has the content")
 )
 

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -37,7 +38,8 @@ const maxBackupFieldBytes = 1 << 31
 
 // Backup writes one consistent, durable snapshot of all databases and their blobs to destination.
 // The store stays online. A document or blob that fails verification fails the backup, which
-// then raises the alarm for every damaged document and starts its repair.
+// then raises the alarm for every damaged document and starts its repair. Once that alarm is acknowledged,
+// a backup lists a lost attachment as missing content instead.
 func (s *Store) Backup(ctx context.Context, destination io.Writer) error {
 	return s.streamBackup(ctx, destination, "")
 }
@@ -261,6 +263,9 @@ func (r *reader) writeBlob(destination io.Writer, sha [32]byte, length int64, ho
 			return err
 		}
 	}
+	if isWritten, err := r.writeAcknowledgedLoss(destination, sha, length); isWritten || err != nil {
+		return err
+	}
 	if hold.name != "" {
 		if reference, err := d.blobs.FindReference(sha); err != nil {
 			return err
@@ -276,6 +281,26 @@ func (r *reader) writeBlob(destination io.Writer, sha [32]byte, length int64, ho
 	}
 	_, err := d.blobs.CopyTo(destination, sha)
 	return err
+}
+
+// writeAcknowledgedLoss writes missing markers in place of an absent blob, if each of its documents has raised an alarm that is acknowledged.
+func (r *reader) writeAcknowledgedLoss(destination io.Writer, sha [32]byte, length int64) (isWritten bool, _ error) {
+	d := r.database
+	if d.engine.store.Damage() != nil || d.blobIndex.phase.Load() < phaseReferences || len(d.ListDamagedDocuments(1)) == 0 || !d.blobs.IsAbsent(sha) {
+		return false, nil
+	}
+	ids, err := r.listReferences(sha, math.MaxInt)
+	if err != nil || len(ids) == 0 || slices.ContainsFunc(ids, func(id string) bool { return !d.refetches.contains(id) || !d.MayLackContent(id) }) {
+		return false, err
+	}
+	var items []byte
+	for _, id := range ids {
+		d.engine.store.options.Logger.Warn("the backup lacks a lost attachment", "database", d.name, "document", id, "sha256", fmt.Sprintf("%x", sha))
+		items = layout.AppendField(append(items, itemKey), d.buildAttachmentKey(missingMarkerPrefix, sha, id))
+		items = layout.AppendField(items, binary.AppendUvarint(nil, uint64(length)))
+	}
+	_, err = destination.Write(items)
+	return true, err
 }
 
 // Restore creates a data directory from the output of Backup, and sets NeedsRecovery on each

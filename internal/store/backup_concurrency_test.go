@@ -51,8 +51,16 @@ func TestAcknowledgedLossRaisesTheAlarmAgain(t *testing.T) {
 	for range 2 {
 		requireEqual(t, "the backup fails", f.store.Backup(t.Context(), io.Discard) != nil, true)
 		requireEqual(t, "the alarm is raised", f.store.Damage() != nil, true)
-		require.NoError(t, f.store.AcknowledgeDamage())
 	}
+	require.NoError(t, f.store.AcknowledgeDamage())
+	var backup bytes.Buffer
+	require.NoError(t, f.store.Backup(t.Context(), &backup))
+	options := Options{FS: vfs.NewCrashableMem(), Directory: fixtureDirectory}
+	require.NoError(t, Restore(&backup, options))
+	missing, err := openFixture(t, options).db.ListMissingContent()
+	require.NoError(t, err)
+	requireEqual(t, "attachments that the restored directory reports as missing", len(missing), 1)
+
 	require.NoError(t, f.store.Close())
 	damage, err := Repair(f.options)
 	require.NoError(t, err)

@@ -82,7 +82,7 @@ func (a *leafAdmitter) writeMissingMarkers(raisesAlarm bool) {
 			continue
 		}
 		t.setMissingMarker(c.id, attachment)
-		if raisesAlarm {
+		if raisesAlarm && !strings.HasPrefix(d.name, "_") { // A system database with attachments only relays them.
 			d.engine.store.RecordDamage(DamageEvent{Problem: fmt.Sprintf("database %q: %s", d.name, DescribeMissingContent(AttachmentRequest{ID: c.id, Attachment: attachment}))})
 		}
 	}

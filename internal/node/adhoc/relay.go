@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/portmere/coppice/internal/node/tasks"
+	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -37,13 +38,13 @@ func (m *Manager) runRelay(ctx context.Context, source, target resolvedEndpoint,
 	// The relay gives a stock source's revisions new dots in each run, which would change every document on the target.
 	target.usesCouchProtocol = !source.isCoppice
 	var pull, push tasks.Task // guarded by r.mutex
-	var earlierWrittenCount int64
+	var earlierReadCount, earlierWrittenCount int64
 	newUpdate := func(half *tasks.Task) func(func(*tasks.Task)) {
 		return func(change func(*tasks.Task)) {
 			r.update(func(task *tasks.Task) {
 				change(half)
 				task.Warnings = slices.Concat(pull.Warnings, push.Warnings)
-				task.DocumentsRead, task.DocumentsWritten = pull.DocumentsRead, earlierWrittenCount+push.DocumentsWritten
+				task.DocumentsRead, task.DocumentsWritten = earlierReadCount+pull.DocumentsRead, earlierWrittenCount+push.DocumentsWritten
 				task.WriteFailures, task.Deferred = pull.WriteFailures+push.WriteFailures, slices.Concat(pull.Deferred, push.Deferred)
 				task.Backlogs, task.Error = nil, cmp.Or(pull.Error, push.Error)
 				if pull.Backlogs != nil && push.Backlogs != nil {
@@ -53,11 +54,20 @@ func (m *Manager) runRelay(ctx context.Context, source, target resolvedEndpoint,
 		}
 	}
 	group, ctx := errgroup.WithContext(ctx)
+	// The receiver stores an edit without its missing content only after a search, which must end before the relay is deleted.
+	waitForSearch := func(half *tasks.Task, err error) (mayRepeat bool) {
+		r.update(func(*tasks.Task) { mayRepeat = slices.ContainsFunc(half.Deferred, replicate.Deferral.LacksContent) })
+		return mayRepeat && errors.Is(err, replicate.ErrIncomplete) && notify.Sleep(ctx, store.SearchTimeout)
+	}
 	pulled := make(chan struct{})
 	// incompleteError reports deferred documents, which must not keep the others from the target.
 	var incompleteError error
 	group.Go(func() error {
 		err := m.transfer(ctx, source, relay, r.request, newUpdate(&pull))
+		if waitForSearch(&pull, err) {
+			r.update(func(*tasks.Task) { earlierReadCount, pull.DocumentsRead = pull.DocumentsRead-pull.WriteFailures, 0 })
+			err = m.transfer(ctx, source, relay, r.request, newUpdate(&pull))
+		}
 		if errors.Is(err, replicate.ErrIncomplete) {
 			incompleteError, err = err, nil
 		}
@@ -67,7 +77,7 @@ func (m *Manager) runRelay(ctx context.Context, source, target resolvedEndpoint,
 		return err
 	})
 	group.Go(func() (err error) {
-		for {
+		for hasSearched := false; ; {
 			isLast := true
 			if !r.request.Continuous {
 				if isLast, err = waitForRelayPush(ctx, pulled, target.isCoppice); err != nil {
@@ -75,7 +85,9 @@ func (m *Manager) runRelay(ctx context.Context, source, target resolvedEndpoint,
 				}
 			}
 			err = m.transfer(ctx, relay, target, Request{Continuous: r.request.Continuous, CreateTarget: r.request.CreateTarget}, newUpdate(&push))
-			if isLast || isPermanent(err) {
+			if isLast && !hasSearched && waitForSearch(&push, err) {
+				hasSearched = true
+			} else if isLast || isPermanent(err) {
 				return err
 			}
 			r.update(func(*tasks.Task) {
