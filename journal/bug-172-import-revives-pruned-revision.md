@@ -16,4 +16,9 @@ refused, so a sync would delete those from peers.
 
 **Cost.** By calculation, 11 bytes on each line for each pruned revision: 175 KB for a branch with 16,384 of them.
 
-**Left.** The bug remains for an export of 0.3.0 or earlier, for a document of which a line was removed (`TestImportOfAPartialHistorySupersedesPrunedRevisions`), and for one with over 16 leaves whose lines were reordered.
+**Removed lines.** A fingerprint says only that an id had a descendant, which is true without the other lines. So the import now always keeps the fingerprints, and
+only the version vector waits for every leaf. Test: `TestImportOfAPartialHistorySupersedesPrunedRevisions`. Bug 195 has three further triggers.
+
+**Left.** An export of 0.3.0 or earlier has neither, so nothing can tell its pruned revision from a new branch. After the removal of a line, a device that may only read
+keeps its pruned revision, since it never offers it: `TestPartialImportSupersedesTheCopyOfADeviceThatOnlyPulls` is expected to fail. A version vector that is capped below
+the dots of the absent leaves was rejected on paper: it helps only if the device's copy is older than all of them.

@@ -9,8 +9,8 @@ import (
 // FinishImport replaces Finish for the revision id of an export, whose routing merges like that of a hub's state.
 // The leaves of one document may arrive in any order and in several commits. isNew tells that state lacked id.
 func (w *Write) FinishImport(state *revtree.State, id revtree.RevisionID, routing *revtree.Routing, isNew bool) {
-	// Only a document with edits of its own can be concurrent with the export.
-	if isNew && w.leafCount > 0 {
+	// Only a document with edits of its own can be concurrent with the export, whose routing decides about its own leaves.
+	if isNew && w.leafCount > 0 && !routing.Ancestry.HasSeenRivals(state, id) {
 		w.DetectDeleteConflict(state, id, w.liveLeafCount == 0, true)
 	}
 	state.MergeRouting(routing)

@@ -1,22 +1,25 @@
 package revtree
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 )
 
-// Ancestry identifies the superseded revisions of an exported document that its paths no longer list.
-// It is true only of a state that contains all of Leaves. Its numbers are binary, because JSON tools round 64-bit integers.
+// Ancestry identifies the superseded revisions of an exported document, which its paths do not list once they are pruned.
+// Its version vector is true only of a state that contains all of Leaves. Its numbers are binary, because JSON tools round 64-bit integers.
 type Ancestry struct {
 	DocumentID string       `json:"id"`
 	Leaves     []RevisionID `json:"leaves"`
+	// IsPruned tells that a path of the document is incomplete.
+	IsPruned bool `json:"pruned,omitzero"`
 	// WriterEntries is the result of AppendVersionVector, without the reserved entries.
 	WriterEntries []byte `json:"writers"`
 	// Fingerprints has the little-endian fingerprints of each block of generations, by its first generation.
 	Fingerprints map[uint64][]byte `json:"fingerprints,omitempty"`
 }
 
-// ExportAncestry returns the ancestry to export with leaf, without fingerprints, or nil if every path is complete.
+// ExportAncestry returns the ancestry to export with leaf, without fingerprints, or nil.
 // Of more than maxNarrowLeaves leaves, only the last in CompareLeaves order carries it, which keeps the export linear.
 func (s *State) ExportAncestry(documentID string, leaf *Leaf, revsLimit int) *Ancestry {
 	if len(s.branches) > maxNarrowLeaves {
@@ -27,10 +30,10 @@ func (s *State) ExportAncestry(documentID string, leaf *Leaf, revsLimit int) *An
 		}
 	}
 	isPruned := func(b *branch) bool { return uint64(len(s.CompletePath(b.ID, revsLimit))) < b.ID.generation }
-	if !slices.ContainsFunc(s.branches, isPruned) || s.omittedLeafCount > 0 {
+	if s.omittedLeafCount > 0 {
 		return nil
 	}
-	ancestry := &Ancestry{DocumentID: documentID, WriterEntries: AppendVersionVector(nil, s.ListWriterEntries())}
+	ancestry := &Ancestry{DocumentID: documentID, IsPruned: slices.ContainsFunc(s.branches, isPruned), WriterEntries: AppendVersionVector(nil, s.ListWriterEntries())}
 	for _, b := range s.getSortedBranches() {
 		ancestry.Leaves = append(ancestry.Leaves, b.ID)
 	}
@@ -64,4 +67,49 @@ func (a *Ancestry) AppliesTo(documentID string, s *State) bool {
 func (s *State) MergeWriterEntries(entries VersionVector, ownWriter WriterID) {
 	s.raiseVersionVector(slices.DeleteFunc(slices.Clone(entries), func(entry Dot) bool { return entry.Writer == ownWriter }))
 	s.buildIndexIfWide()
+}
+
+// hasFingerprint reports whether id had a descendant when a was exported.
+func (a *Ancestry) hasFingerprint(id RevisionID) bool {
+	var blockStart uint64
+	for generation := range a.Fingerprints {
+		if generation <= id.generation {
+			blockStart = max(blockStart, generation)
+		}
+	}
+	fingerprint := id.Fingerprint()
+	for encoded := range slices.Chunk(a.Fingerprints[blockStart], 8) {
+		if binary.LittleEndian.Uint64(encoded) == fingerprint {
+			return true
+		}
+	}
+	return false
+}
+
+// RemovePrunedLeaves removes the leaves that an Ancestry, which applies to s, shows to be superseded.
+func (s *State) RemovePrunedLeaves(a *Ancestry) {
+	var maxGeneration uint64
+	for _, b := range s.branches {
+		maxGeneration = max(maxGeneration, b.ID.generation)
+	}
+	for _, b := range slices.Clone(s.branches) {
+		// A descendant has a higher generation, so even a malformed Ancestry leaves s a leaf.
+		if b.ID.generation < maxGeneration && a.hasFingerprint(b.ID) && !slices.Contains(a.Leaves, b.ID) {
+			s.removeBranch(b)
+		}
+	}
+}
+
+// HasSeenRivals reports whether the export of a, which may be nil, has seen each leaf of s with which the leaf id could
+// form a delete conflict: the winner or an ancestor of it if id is a tombstone, and otherwise every tombstone.
+func (a *Ancestry) HasSeenRivals(s *State, id RevisionID) bool {
+	leaf := s.Leaf(id)
+	if a == nil || leaf == nil {
+		return false
+	}
+	isLeaf := func(id RevisionID) bool { return slices.Contains(a.Leaves, id) }
+	if leaf.Deleted {
+		return a.hasFingerprint(s.Winner().ID) || slices.ContainsFunc(s.Path(s.Winner().ID), isLeaf)
+	}
+	return !slices.ContainsFunc(s.branches, func(b *branch) bool { return b.Deleted && !isLeaf(b.ID) && !a.hasFingerprint(b.ID) })
 }

@@ -26,7 +26,7 @@ type Routing struct {
 	Unrouted            *UnroutedDeletion `json:"unrouted,omitzero"`
 	// LeafChannels are those of the exported leaf. Others show that an edit of the export has moved the document.
 	LeafChannels []string `json:"leaf,omitempty"`
-	// Ancestry is nil unless a path of the document is pruned.
+	// Ancestry is nil for most leaves of a wide document; see ExportAncestry.
 	Ancestry *Ancestry `json:"ancestry,omitzero"`
 }
 
@@ -86,7 +86,7 @@ func (s *State) MergeRouting(routing *Routing) {
 func (s *State) IncludesRouting(documentID string, routing *Routing, leafChannels []string) bool {
 	var exported State
 	exported.MergeRouting(routing)
-	if ancestry := routing.Ancestry; ancestry != nil && ancestry.DocumentID == documentID {
+	if ancestry := routing.Ancestry; ancestry != nil && ancestry.IsPruned && ancestry.DocumentID == documentID {
 		if entries, err := ancestry.DecodeWriterEntries(); err != nil || !s.versionVector.Dominates(entries) {
 			return false
 		}

@@ -16,8 +16,8 @@ const maxExportedFingerprintBytes = 2 << 20
 // ExportAncestry is revtree.State.ExportAncestry with the fingerprints of the document.
 func (d *Document) ExportAncestry(leaf *revtree.Leaf) (*revtree.Ancestry, error) {
 	ancestry := d.State.ExportAncestry(d.ID, leaf, d.database.RevsLimit())
-	if ancestry == nil {
-		return nil, nil
+	if ancestry == nil || !ancestry.IsPruned {
+		return ancestry, nil
 	}
 	blocks := map[uint64][]byte{}
 	prefix := d.database.space.AppendScopedKey(nil, layout.KindFingerprints, d.ID, "")
@@ -46,12 +46,16 @@ func (d *Document) ExportAncestry(leaf *revtree.Leaf) (*revtree.Ancestry, error)
 	return ancestry, err
 }
 
-// mergeAncestry adds ancestry, whose version vector is writerEntries, to c if that contains all of its leaves.
+// mergeAncestry adds the fingerprints of ancestry to c. If c contains all of its leaves, it also adds its version
+// vector, which is writerEntries, and removes the leaves of an earlier export that it supersedes.
 func (t *transaction) mergeAncestry(c *change, ancestry *revtree.Ancestry, writerEntries revtree.VersionVector) {
-	if !ancestry.AppliesTo(c.id, c.state) {
+	if ancestry == nil || ancestry.DocumentID != c.id {
 		return
 	}
-	c.state.MergeWriterEntries(writerEntries, t.database.writers.getWriter(c.id))
+	if ancestry.AppliesTo(c.id, c.state) {
+		c.state.MergeWriterEntries(writerEntries, t.database.writers.getWriter(c.id))
+		c.state.RemovePrunedLeaves(ancestry)
+	}
 	if t.database.fingerprints.getBudget() == 0 {
 		return
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -20,7 +21,7 @@ func (f *fixture) exportEdits(id string) (edits []Edit) {
 			routing := d.State.ExportRouting(leaf, func(string) bool { return true })
 			routing.Ancestry, err = d.ExportAncestry(leaf)
 			require.NoError(f.t, err)
-			edits = append(edits, Edit{ID: id, Path: d.BuildPath(leaf.ID), Body: slices.Clone(leaf.Body), Channels: []string{"crew"}, Routing: routing})
+			edits = append(edits, Edit{ID: id, Path: d.BuildPath(leaf.ID), Deleted: leaf.Deleted, Body: slices.Clone(leaf.Body), Channels: slices.Clone(leaf.Channels), Routing: routing})
 		}
 		return nil
 	}))
@@ -74,4 +75,92 @@ func TestMalformedAncestryIsRefused(t *testing.T) {
 		}
 	}
 	requireEqual(t, "leaf count", len(target.getLeaves("order")), 0)
+}
+
+func (f *fixture) importEdits(edits []Edit) {
+	f.t.Helper()
+	for _, edit := range edits {
+		f.apply(edit)
+	}
+}
+
+// An export lists a document again if it changes meanwhile.
+func TestLaterExportSupersedesThePrunedLeavesOfAnEarlierOne(t *testing.T) {
+	for _, isDeleted := range [][2]bool{{false, false}, {false, true}, {true, false}} {
+		source, target, tablet := newFingerprintFixture(t, 0), newFingerprintFixture(t, 0), newFingerprintFixture(t, -1)
+		var exports [][]Edit
+		for _, endsWithDeletion := range isDeleted {
+			for index := range 30 {
+				source.put("order", fmt.Sprint(index), "crew")
+			}
+			if endsWithDeletion {
+				source.extendWinner(Edit{ID: "order", Deleted: true})
+			}
+			exports = append(exports, source.exportEdits("order"))
+		}
+		for _, edits := range [][]Edit{exports[0], exports[1], exports[0]} {
+			target.importEdits(edits)
+			copyDocument(t, target.Handle, tablet.Handle, "order", true)
+		}
+		for _, f := range []*fixture{target, tablet} {
+			requireEqual(t, "leaves", f.getLeaves("order"), source.getLeaves("order"))
+			f.requireDeleteConflict("order", false)
+		}
+	}
+}
+
+func TestImportedDocumentThatIsPrunedLaterSupersedesACopy(t *testing.T) {
+	source, target, tablet := newFingerprintFixture(t, 0), newFingerprintFixture(t, 0), newFingerprintFixture(t, -1)
+	source.put("order", "first", "crew")
+	copyDocument(t, source.Handle, tablet.Handle, "order", true)
+	target.importEdits(source.exportEdits("order"))
+	for index := range 30 {
+		target.put("order", fmt.Sprint(index), "crew")
+	}
+	copyDocument(t, target.Handle, tablet.Handle, "order", true)
+	requireEqual(t, "leaves of a tablet that only pulls", tablet.getLeaves("order"), target.getLeaves("order"))
+}
+
+func TestLaterExportDecidesTheDeleteConflictOfItsOwnLeaves(t *testing.T) {
+	source, peer := newFixture(t), newFixture(t)
+	source.put("order", "first", "crew")
+	earlier := source.exportEdits("order")
+	copyDocument(t, source.Handle, peer.Handle, "order", false)
+	winner := source.put("order", "completed", "crew")
+	peer.extendWinner(Edit{ID: "order", Deleted: true})
+	deletion := peer.exportEdits("order")
+	copyDocument(t, peer.Handle, source.Handle, "order", false)
+	open := source.exportEdits("order")
+	_, err := source.Resolve("order", []revtree.RevisionID{winner}, newEdit("order", winner, "resolved", "crew"))
+	require.NoError(t, err)
+	resolved := source.exportEdits("order")
+	for _, test := range []struct {
+		edits       []Edit
+		hasConflict bool
+	}{{resolved, false}, {[]Edit{resolved[1], resolved[0]}, false}, {open, true}} {
+		target := newFixture(t)
+		target.importEdits(slices.Concat(earlier, test.edits))
+		target.requireDeleteConflict("order", test.hasConflict)
+	}
+
+	// The export has not seen the target's own edit.
+	target := newFixture(t)
+	target.importEdits(earlier)
+	target.put("order", "own", "crew")
+	target.importEdits(deletion)
+	target.requireDeleteConflict("order", true)
+}
+
+func TestPartialImportSupersedesTheCopyOfADeviceThatOnlyPulls(t *testing.T) {
+	knownbug.ExpectFailure(t, 172, "leaves of a tablet that only pulls")
+	source, target, tablet := newFingerprintFixture(t, 0), newFingerprintFixture(t, 0), newFingerprintFixture(t, -1)
+	source.put("order", "first", "crew")
+	copyDocument(t, source.Handle, tablet.Handle, "order", true)
+	for index := range 30 {
+		source.put("order", fmt.Sprint(index), "crew")
+	}
+	source.apply(newPathEdit(t, "order", "branch", 2, 1, "crew"))
+	target.importEdits(source.exportEdits("order")[:1])
+	copyDocument(t, target.Handle, tablet.Handle, "order", true)
+	requireEqual(t, "leaves of a tablet that only pulls", tablet.getLeaves("order"), target.getLeaves("order"))
 }

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -37,7 +36,6 @@ func TestImportOfAHistorySupersedesPrunedRevisions(t *testing.T) {
 }
 
 func TestImportOfAPartialHistorySupersedesPrunedRevisions(t *testing.T) {
-	knownbug.ExpectFailure(t, 172, "a pruned revision is a leaf again")
 	hub := startHub(t)
 	const live = `"channels":["crew-1"]`
 	require.NoError(t, hub.Client().DoJSON(t.Context(), http.MethodPut, "/orders/_revs_limit", 2, nil))
