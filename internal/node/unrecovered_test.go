@@ -276,8 +276,9 @@ func TestServerWithUnrecoveredDocumentsEndsNoRecovery(t *testing.T) {
 func TestEmptyTabletDeniesNoDocumentBehindAnIncompleteServer(t *testing.T) {
 	knownbug.ExpectFailure(t, 32, "document not found, expected node is not ready")
 	bubbletest.Run(t, func(t *testing.T) {
-		_, tablet := restoreBehindIncompleteDepot(newFleet(t), node.Link{Upstreams: buildURLs("depot"), Channels: []string{"crew"}, Manual: true})
-		tablet.restartFrom(vfs.NewCrashableMem())
+		link := node.Link{Database: databaseName, Upstreams: buildURLs("depot"), Channels: []string{"crew"}, Manual: true}
+		_, tablet := restoreBehindIncompleteDepot(newFleet(t), link)
+		tablet.restartFrom(vfs.NewCrashableMem(), link)
 		tablet.sync()
 		require.ErrorIs(t, tablet.readAsClient("order"), node.ErrNotReady)
 	})
