@@ -14,6 +14,10 @@ Each now salvages the readable leaves first, unless its version vector covers th
 became a conflict. A kept leaf now gets the alias of its dot: the same ordinal, under the writer id plus a hash of that ordinal. The entry of an alias covers
 no other revision, and any node can compute the dot from it and back. So a merge discards a leaf if the other side proves either. Earlier releases take an alias for an ordinary dot.
 
+**False deletions.** The tester who checks histories found that a rebuild which lost the only live leaf kept the tombstones of resolved conflicts, and every node then listed a
+delete conflict. Tombstones alone are now kept only with the winner that the header names, or if no header is left. The test for a concurrent deletion knows aliases.
+`TestRebuildOfAWideDocumentInventsNoDeleteConflict` shows both. An unsent resolution whose winner is lost is thus lost whole.
+
 **Attempts.** Reducing the version vector to the kept leaves' own dots was rejected on paper: one writer often issues the dots of many leaves, so a
 kept counter covers a lost leaf or its parent, and the next merge would delete that from the hub. An alias by XOR was rejected because a second salvage would restore the dot.
 

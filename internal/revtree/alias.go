@@ -1,5 +1,7 @@
 package revtree
 
+import "slices"
+
 // A salvaged leaf cannot keep its dots, because their version vector entries would also cover the leaves that were lost.
 // It gets the alias of each: the same ordinal under a writer id that depends on that ordinal, and so covers no other
 // revision. A version vector that proves either a dot or its alias therefore proves the revision.
@@ -7,10 +9,14 @@ package revtree
 
 // computeAliasOffset returns what the alias of dot adds to its writer id. It is the same for the alias itself.
 func computeAliasOffset(dot Dot) WriterID {
-	if dot.Counter >= minCheckedCounter {
-		dot.Counter &^= counterChecksumMask
+	return WriterID(hashDot(Dot{Counter: clearChecksum(dot.Counter)}, 1))
+}
+
+func clearChecksum(counter uint64) uint64 {
+	if counter >= minCheckedCounter {
+		return counter &^ counterChecksumMask
 	}
-	return WriterID(hashDot(Dot{Counter: dot.Counter}, 1))
+	return counter
 }
 
 // replaceDotWriter returns the dot of writer that has the ordinal and the counterKind of dot.
@@ -32,4 +38,12 @@ func (m *merger) provesAlias(dot Dot, isLocal bool) bool {
 		}
 	}
 	return false
+}
+
+// CoversLeaf is CoversAny that also accepts the alias of a dot, and the dot of an alias.
+func (s VersionVector) CoversLeaf(dots []Dot) bool {
+	return slices.ContainsFunc(dots, func(dot Dot) bool {
+		offset, minCounter := computeAliasOffset(dot), clearChecksum(dot.Counter)
+		return s.Covers(dot) || s.Counter(dot.Writer+offset) >= minCounter || s.Counter(dot.Writer-offset) >= minCounter
+	})
 }

@@ -64,7 +64,7 @@ func (l *wideSalvager) salvageDocument(id string, parts kv.Range) error {
 		return nil
 	}
 	history := revtree.UnionChannels(latest.Channels.GetHistory(), kept.Channels.GetHistory())
-	state, err := l.assembleReadableState(id, &kept, history, latest.Digest)
+	state, err := l.assembleReadableState(id, &kept, &latest, history)
 	if err != nil || state == nil {
 		return err
 	}
@@ -81,14 +81,14 @@ func (l *wideSalvager) salvageDocument(id string, parts kv.Range) error {
 // findLatestHeader returns the newer of the rejected record's header and the salvaged pointer. It is zero if both are lost.
 func (l *wideSalvager) findLatestHeader(id string) (layout.Header, error) {
 	value, err := l.GetValue(l.database.space.AppendKey(nil, layout.KindSalvagedPointer, id))
-	if pointer, decodeError := layout.DecodePointer(value); decodeError == nil && pointer.Sequence > l.rejected[id].Sequence {
+	if pointer, decodeError := layout.DecodePointer(value); decodeError == nil && pointer.Sequence >= l.rejected[id].Sequence {
 		return pointer, err
 	}
 	return l.rejected[id], err
 }
 
-// assembleReadableState joins the readable parts with the earlier state that kept names. It returns nil if no part is a whole leaf.
-func (l *wideSalvager) assembleReadableState(id string, kept *layout.Header, history []string, digest revtree.Digest) (state *revtree.State, err error) {
+// assembleReadableState joins the readable parts with the earlier state that kept names. Its result is that of buildSalvagedState.
+func (l *wideSalvager) assembleReadableState(id string, kept, latest *layout.Header, history []string) (state *revtree.State, err error) {
 	err = l.database.read(func(r *reader) error {
 		assembler, err := r.collectReadableParts(id)
 		if err != nil {
@@ -102,8 +102,8 @@ func (l *wideSalvager) assembleReadableState(id string, kept *layout.Header, his
 			assembler.AddState(earlier)
 		}
 		state, err = r.buildSalvagedState(assembler, revtree.Salvage{
-			DocumentID: id, Writer: revtree.WriterID(l.store.generateID()), ChannelHistory: history, Digest: digest,
-		})
+			DocumentID: id, Writer: revtree.WriterID(l.store.generateID()), ChannelHistory: history,
+		}, latest)
 		return err
 	})
 	return state, err

@@ -78,3 +78,42 @@ func TestRebuildKeepsTheReadableLeavesOfAWideDocument(t *testing.T) {
 		})
 	}
 }
+
+func TestRebuildOfAWideDocumentInventsNoDeleteConflict(t *testing.T) {
+	const id = "wide"
+	for _, scenario := range []string{"lost winner", "lost deletion"} {
+		t.Run(scenario, func(t *testing.T) {
+			hub, peer := newFixture(t), newFixture(t)
+			hub.addBranches(id, 18)
+			leaves := hub.getLeaves(id)
+			edit := newEdit(id, leaves[0], "resolved", "crew")
+			_, err := hub.Resolve(id, leaves, edit)
+			require.NoError(t, err)
+			winner := hub.put(id, "edited", "crew")
+			copyWideDocument(t, hub, peer, id)
+			lost := winner
+			if scenario != "lost winner" {
+				lost = peer.apply(Edit{ID: id, Parent: winner, Deleted: true})
+			}
+			if scenario == "overridden deletion" {
+				hub.put(id, "concurrent", "crew")
+				require.NoError(t, copyDocument(t, peer.Handle, hub.Handle, id, false).Err)
+				live := hub.getLeaves(id)[:1]
+				_, err := hub.Resolve(id, live, newEdit(id, live[0], "kept", "crew"))
+				require.NoError(t, err)
+				lost = peer.getLeaves(id)[5]
+			}
+			expected := hub.getLeaves(id)
+
+			peer.rebuildWithout(appendPartRevision(peer.db.space.AppendWidePrefix(nil, id), partBody, lost))
+			if header := peer.getPointer(id); header.Exists() {
+				copyWideDocument(t, peer, hub, id)
+			}
+			copyWideDocument(t, hub, peer, id)
+			for _, f := range []*fixture{hub, peer} {
+				requireEqual(t, "leaves", f.getLeaves(id), expected)
+				requireEqual(t, "is conflicted", f.getPointer(id).Flags&layout.FlagConflicted != 0, false)
+			}
+		})
+	}
+}

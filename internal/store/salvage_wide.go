@@ -23,10 +23,12 @@ func (r *reader) collectReadableParts(id string) (*revtree.Assembler, error) {
 	})
 }
 
-// buildSalvagedState supplies salvage.LoadBody. It returns nil if no part is a whole leaf.
-func (r *reader) buildSalvagedState(assembler *revtree.Assembler, salvage revtree.Salvage) (*revtree.State, error) {
+// buildSalvagedState supplies salvage.LoadBody and Digest. latest is the header of the whole state, or zero.
+// It returns nil if no part is a whole leaf, or if the result would be a false deletion.
+func (r *reader) buildSalvagedState(assembler *revtree.Assembler, salvage revtree.Salvage, latest *layout.Header) (*revtree.State, error) {
 	var readError error
 	hasPart := false
+	salvage.Digest = latest.Digest
 	salvage.LoadBody = func(revision revtree.RevisionID) []byte {
 		body, err := r.readWideBody(salvage.DocumentID, revision)
 		if !errors.Is(err, ErrCorruption) {
@@ -34,10 +36,22 @@ func (r *reader) buildSalvagedState(assembler *revtree.Assembler, salvage revtre
 		}
 		return bytes.Clone(body)
 	}
-	if state := assembler.BuildSalvagedState(salvage); hasPart && readError == nil {
+	if state := assembler.BuildSalvagedState(salvage); hasPart && readError == nil && !isFalseDeletion(state, latest) {
 		return state, nil
 	}
 	return nil, readError
+}
+
+// isFalseDeletion reports whether salvaged has only tombstones, and lacks the winner of latest. They then end resolved
+// conflicts, and every peer would take them for a deletion of the document.
+func isFalseDeletion(salvaged *revtree.State, latest *layout.Header) bool {
+	if salvaged.LiveLeafCount() > 0 || !latest.Exists() {
+		return false
+	}
+	if winner, _, err := revtree.DecodeRevisionID(latest.Winner); err == nil {
+		return !salvaged.Contains(winner)
+	}
+	return latest.Flags&layout.FlagDeleted == 0
 }
 
 // salvageLeaves precedes the replacement of a corrupt wide state by one with the version vector received. If that would
@@ -53,8 +67,8 @@ func (t *transaction) salvageLeaves(c *change, received revtree.VersionVector) (
 	}
 	state, err := t.reader.buildSalvagedState(assembler, revtree.Salvage{
 		DocumentID: c.id, Writer: revtree.WriterID(t.database.engine.store.generateID()),
-		ChannelHistory: c.previous.Channels.GetHistory(), Digest: c.previous.Digest,
-	})
+		ChannelHistory: c.previous.Channels.GetHistory(),
+	}, &c.previous)
 	if state != nil {
 		c.state, c.hasOwnEdit = state, true
 	}
