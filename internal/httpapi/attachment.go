@@ -19,23 +19,22 @@ var errAttachmentMissing = &apiError{http.StatusNotFound, "not_found", "Document
 // findAttachment returns an attachment as of revision, or of the winner if revision is zero.
 // A superseded revision still has the attachments that a descendant leaf has kept unchanged, so a
 // replicator that fetches them after the document does not fail when an edit comes in between.
-func findAttachment(state *revtree.State, revision revtree.RevisionID, name string) (revtree.Attachment, error) {
+func findAttachment(d *store.Document, revision revtree.RevisionID, name string) (revtree.Attachment, error) {
 	if revision.IsZero() {
-		winner, err := selectLeaf(state, revision, false)
+		winner, err := selectLeaf(d, revision, false)
 		if err != nil {
 			return revtree.Attachment{}, err
 		}
 		revision = winner.ID
 	}
-	leaves := resolveRevision(state, revision, true)
-	for _, leaf := range leaves {
+	for _, leaf := range d.State.DescendantLeaves(revision) {
 		for _, attachment := range leaf.Attachments {
 			if attachment.Name == name && (leaf.ID == revision || attachment.RevisionPosition <= revision.Generation()) {
 				return attachment, nil
 			}
 		}
 	}
-	if state.Leaf(revision) == nil {
+	if d.State.Leaf(revision) == nil {
 		return revtree.Attachment{}, errMissing
 	}
 	return revtree.Attachment{}, errAttachmentMissing
@@ -50,7 +49,7 @@ func (h *documentReader) getAttachment() error {
 	var attachment revtree.Attachment
 	header := h.writer.Header()
 	if err := h.handle.View(h.documentID, func(d *store.Document) (err error) {
-		if attachment, err = findAttachment(d.State, revision, h.remainder); err != nil {
+		if attachment, err = findAttachment(d, revision, h.remainder); err != nil {
 			return err
 		}
 		h.cleanups = append(h.cleanups, h.handle.Database().Blobs().Protect(attachment.SHA256))

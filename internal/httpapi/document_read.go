@@ -1,8 +1,10 @@
 package httpapi
 
 import (
+	"cmp"
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/portmere/coppice/internal/document"
@@ -36,23 +38,18 @@ func (e *exchange) getReadOptions() readOptions {
 }
 
 // selectLeaf returns the leaf named by revision, or the live winner if revision is zero.
-func selectLeaf(state *revtree.State, revision revtree.RevisionID, latest bool) (*revtree.Leaf, error) {
+func selectLeaf(d *store.Document, revision revtree.RevisionID, latest bool) (*revtree.Leaf, error) {
 	if revision.IsZero() {
-		if winner := state.Winner(); !winner.Deleted {
+		if winner := d.State.Winner(); !winner.Deleted {
 			return winner, nil
 		}
 		return nil, errDeleted
 	}
-	var best *revtree.Leaf
-	for _, leaf := range resolveRevision(state, revision, latest) {
-		if best == nil || revtree.CompareLeaves(leaf, best) < 0 {
-			best = leaf
-		}
+	leaves, _, err := findLeaves(d, []revtree.RevisionID{revision}, latest)
+	if err != nil || len(leaves) == 0 {
+		return nil, cmp.Or[error](err, errMissing)
 	}
-	if best == nil {
-		return nil, errMissing
-	}
-	return best, nil
+	return slices.MinFunc(leaves, revtree.CompareLeaves), nil
 }
 
 func (h *documentReader) getDocument() error {
@@ -74,7 +71,7 @@ func (h *documentReader) getDocument() error {
 		if revision.IsZero() && h.getBooleanParameter("deleted", false) {
 			revision = d.State.Winner().ID
 		}
-		leaf, err := selectLeaf(d.State, revision, latest)
+		leaf, err := selectLeaf(d, revision, latest)
 		if err != nil {
 			return err
 		}

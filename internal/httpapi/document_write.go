@@ -157,7 +157,7 @@ func (h *documentWriter) copyDocument() error {
 	}
 	var target store.Edit
 	err = h.handle.View(h.documentID, func(d *store.Document) error {
-		leaf, err := selectLeaf(d.State, sourceRevision, false)
+		leaf, err := selectLeaf(d, sourceRevision, false)
 		if err != nil {
 			return err
 		}

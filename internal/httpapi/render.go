@@ -125,17 +125,6 @@ func listRevisions(leaves []*revtree.Leaf) []revtree.RevisionID {
 	return revisions
 }
 
-// resolveRevision returns the leaf named by revision or, with latest, the leaves that descend from it.
-func resolveRevision(state *revtree.State, revision revtree.RevisionID, latest bool) []*revtree.Leaf {
-	if leaf := state.Leaf(revision); leaf != nil {
-		return []*revtree.Leaf{leaf}
-	}
-	if latest {
-		return state.DescendantLeaves(revision)
-	}
-	return nil
-}
-
 // findLeaves resolves revisions for a replicator, and returns every leaf and missing revision once. A revision
 // from the feed may have been pruned since, and CouchDB's replicator fails if latest reports that as missing.
 func findLeaves(d *store.Document, revisions []revtree.RevisionID, latest bool) (found []*revtree.Leaf, missing []revtree.RevisionID, err error) {

@@ -69,6 +69,8 @@ func TestLatestResolvesPrunedRevision(t *testing.T) {
 	replicate()
 	for _, database := range []string{"/db", "/replica"} {
 		s.get(database+`/order?latest=true&open_revs=["1-a","1-z"]`).check("*.ok._rev", "4-d -").check("*.missing", "- 1-z")
+		s.get(database+"/order?latest=true&rev=1-a").check("_rev", "4-d")
+		s.expect(404, "GET", database+"/order?latest=true&rev=1-z", "")
 		s.get(database+`/order?open_revs=["1-a"]`).check("*.missing", "1-a")
 		s.expect(200, "POST", database+"/_bulk_get?latest=true", `{"docs":[{"id":"order","rev":"1-a"}]}`).check("results.0.docs.*.ok._rev", "4-d")
 	}
