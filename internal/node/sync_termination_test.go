@@ -12,7 +12,6 @@ import (
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -54,22 +53,33 @@ func TestRestoredDepotBecomesReadyWhileALargeCredentialKeepsChanging(t *testing.
 }
 
 func TestHotDocumentWithManyLargeLeavesArrives(t *testing.T) {
-	knownbug.ExpectFailure(t, 115, "the tablet has no state of the document")
-	runResumeTest(t, func(f *resumeFixture) {
-		const leafCount, bodyBytes = 8, 3 << 20
-		f.writeBranches(f.hub, leafCount, bodyBytes, 1)
-		f.link.Store(&unreliableLink{bytesPerSecond: 8 << 20, roundTrip: 20 * time.Millisecond})
-		stop := startWriting(125*time.Millisecond, func() {
-			oldest := f.hub.listLeaves("wide")[leafCount-1]
-			_, err := f.hub.getHandle().Write([]store.Edit{{ID: "wide", Parent: oldest, Channels: crewChannels, Body: f.generateBody(bodyBytes)}})
-			require.NoError(t, err)
+	// The link carries a state in 3 s. A wide one takes two, because its first transfer only lists the bodies.
+	for leafCount, timeout := range map[int]time.Duration{8: 7 * time.Second, 24: 10 * time.Second} {
+		t.Run(fmt.Sprint(leafCount, " leaves"), func(t *testing.T) {
+			runResumeTest(t, func(f *resumeFixture) {
+				bodyBytes := 24 << 20 / leafCount
+				f.writeBranches(f.hub, leafCount, bodyBytes, 1)
+				f.link.Store(&unreliableLink{bytesPerSecond: 8 << 20, roundTrip: 20 * time.Millisecond})
+				stop := startWriting(125*time.Millisecond, func() {
+					oldest := f.hub.listLeaves("wide")[leafCount-1]
+					_, err := f.hub.getHandle().Write([]store.Edit{{ID: "wide", Parent: oldest, Channels: crewChannels, Body: f.generateBody(bodyBytes)}})
+					require.NoError(t, err)
+				})
+				_, _ = f.syncFor(timeout, nil)
+				stop()
+				if f.tablet.listLeaves("wide") == nil {
+					t.Error("the tablet has no state of the document")
+				}
+				f.link.Store(nil)
+				f.tablet.sync()
+				f.requireConverged()
+				time.Sleep(time.Second)
+				if byteCount := f.hub.measureRetainedBytes("wide"); byteCount > 0 {
+					t.Errorf("the hub retains %d bytes after the sync, expected 0", byteCount)
+				}
+			})
 		})
-		_, _ = f.syncFor(7*time.Second, nil) // The link carries two whole states in that time.
-		stop()
-		if f.tablet.listLeaves("wide") == nil {
-			t.Error("the tablet has no state of the document")
-		}
-	})
+	}
 }
 
 func TestImportedRevisionsDoNotReturnToTheirUploader(t *testing.T) {

@@ -128,12 +128,26 @@ func (s *fetchServer) readChunk(f *outgoingFetch, chunk *protocol.Chunk, buffer 
 	return s.readStagedTransferChunk(f.stagedTransfer, chunk)
 }
 
+// readBodies returns the bodies of the leading revisions of fetch, with nil for each that is neither a leaf nor retained.
 func (s *fetchServer) readBodies(fetch *protocol.Fetch, buffer *protocol.Buffer, maxBytes int) (bodies [][]byte, err error) {
-	err = s.options.Handle.ReadBodies(fetch.ID, fetch.Revisions, func(_ revtree.RevisionID, body []byte) bool {
+	appendBody := func(body []byte) (hasRoom bool) {
 		buffer.Data = append(buffer.Data, body...)
 		bodies = append(bodies, buffer.Data[len(buffer.Data)-len(body):])
 		return len(buffer.Data) < maxBytes
-	})
+	}
+	for hasRoom := true; hasRoom && err == nil && len(bodies) < len(fetch.Revisions); {
+		isSuperseded := false
+		hasRoom = false
+		err = s.options.Handle.ReadBodies(fetch.ID, fetch.Revisions[len(bodies):], func(_ revtree.RevisionID, body []byte) bool {
+			isSuperseded = body == nil
+			return !isSuperseded && appendBody(body)
+		})
+		if isSuperseded && s.canReadDocument(fetch.ID) {
+			hasRoom = appendBody(s.retention.readRetainedBody(fetch.ID, fetch.Revisions[len(bodies)]))
+		} else if isSuperseded {
+			return append(bodies, make([][]byte, len(fetch.Revisions)-len(bodies))...), err
+		}
+	}
 	return bodies, err
 }
 

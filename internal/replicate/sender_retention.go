@@ -105,7 +105,8 @@ func (r *retentionStore) releasePeerContent() {
 	r.options.Handle.ReleaseServedAttachments(r.getPeerGroup())
 	_ = r.options.Handle.Staging().DeleteGroup(r.getPeerGroup()) // They expire if this fails.
 	references, _ := r.getStaging().ListGroup(r.getReferenceGroup())
-	for _, reference := range references {
+	bodyReferences, _ := r.getStaging().ListGroup(r.getBodyReferenceGroup())
+	for _, reference := range slices.Concat(references, bodyReferences) {
 		r.deleteReference(reference)
 	}
 }

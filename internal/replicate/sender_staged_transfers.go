@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -124,9 +125,9 @@ func (s *fetchServer) buildStateStagedTransfer(f *outgoingFetch, haveSet []byte)
 	if err := s.filterRequest(context.Background(), &requests[0]); err != nil {
 		return stagedItem{}, err
 	}
-	batch := s.encoder.newDocumentBatch(maxTransferBytes)
+	batch, err := s.readRetainedState(requests)
 	defer batch.releaseBuffers(&s.engine.framer)
-	if err := s.encoder.readDocuments(batch, requests, 0); err != nil {
+	if err != nil {
 		return stagedItem{}, err
 	}
 	if document := &batch.documents[0]; document.Kind == protocol.KindTransfer {
@@ -144,6 +145,22 @@ func (s *fetchServer) buildStateStagedTransfer(f *outgoingFetch, haveSet []byte)
 		return stagedItem{}, err
 	}
 	return s.encodeStagedTransfer(s.connection.compress, attestations, &protocol.Documents{Documents: batch.documents})
+}
+
+// readRetainedState answers the only one of requests, and retains the bodies that the answer omits. The caller releases batch, also after an error.
+func (s *fetchServer) readRetainedState(requests []store.TransferRequest) (batch *documentBatch, err error) {
+	const maxReadCount = 4
+	for readCount := 1; ; readCount++ {
+		batch = s.encoder.newDocumentBatch(maxTransferBytes)
+		if err := s.encoder.readDocuments(batch, requests, 0); err != nil || batch.documents[0].Kind != protocol.KindTransfer {
+			return batch, err
+		}
+		omitted, err := revtree.ListOmittedBodies(batch.documents[0].Data, requests[0].HaveSet)
+		if err != nil || len(omitted) < 2 || !s.retention.retainBodies(requests[0].ID, omitted) || readCount == maxReadCount {
+			return batch, err
+		}
+		batch.releaseBuffers(&s.engine.framer)
+	}
 }
 
 func (s *fetchServer) buildBodyStagedTransfer(fetch *protocol.Fetch) (stagedItem, error) {

@@ -28,7 +28,7 @@ const DefaultMaxPathBytes = 36 << 20
 // TransferOptions bounds a transfer.
 type TransferOptions struct {
 	// MaxBodyBytes, if positive, omits all bodies when several are needed and their total is larger.
-	// A state with many leaves then omits its paths too; see ErrPathsOmitted.
+	// A state with many leaves then omits its paths too, unless the have set is staged; see ErrPathsOmitted.
 	MaxBodyBytes int
 	// MaxPathBytes shortens the paths when their total is larger, which never
 	// affects the leaves of a merge between version vectors. 0 means DefaultMaxPathBytes.
@@ -98,7 +98,8 @@ func AppendTransfer(dst []byte, s *State, encodedHaveSet []byte, options Transfe
 		return dst, err
 	}
 	kind := byte(transferWhole)
-	if omitsBodies && len(leaves) > maxNarrowLeaves {
+	// A receiver that has staged bodies for a listing needs a state that it can merge, or it might chase the changes without end.
+	if omitsBodies && len(leaves) > maxNarrowLeaves && receiver.staged == nil {
 		kind = transferListing
 		for index := range leaves {
 			leaves[index].ancestors = ancestorList{}
@@ -153,6 +154,29 @@ func loadBodies(leaves []outgoingLeaf, options TransferOptions) (omitsBodies boo
 		}
 	}
 	return false, nil
+}
+
+// ListOmittedBodies returns the leaves of encodedTransfer whose bodies the receiver with encodedHaveSet may have to fetch
+// before it merges that transfer. A listing is never merged, and has none.
+func ListOmittedBodies(encodedTransfer, encodedHaveSet []byte) (revisions []RevisionID, _ error) {
+	receiver, err := decodeHaveSet(encodedHaveSet, nil, nil)
+	if err != nil {
+		return nil, err
+	}
+	transfer, err := DecodeTransfer(encodedTransfer)
+	if err != nil || transfer.kind == transferListing {
+		return nil, err
+	}
+	for index := range transfer.branches {
+		b := &transfer.branches[index]
+		if b.Body != nil {
+			return nil, nil // A transfer omits all of the bodies that are needed, or none.
+		}
+		if _, needsBody := receiver.selectPayload(b.getPath(), b.Dots); needsBody {
+			revisions = append(revisions, b.ID)
+		}
+	}
+	return revisions, nil
 }
 
 // limitPaths gives each leaf an equal share of maxBytes, if the paths exceed it.
