@@ -26,9 +26,9 @@ type refusalRelay struct {
 }
 
 type relayedRefusals struct {
-	listed        []relayedRefusal
-	unlistedCount int
-	path          []uint64
+	listed                              []relayedRefusal
+	unlistedCount, unlistedPendingCount int
+	path                                []uint64
 }
 
 // relayedRefusal holds what decides which clients may learn of the document.
@@ -69,7 +69,15 @@ func (c *noticeClient) mayHaveWritten(refusal *relayedRefusal) bool {
 }
 
 func (c *noticeClient) sendIfChanged(refusals relayedRefusals) {
-	notice, byteCount := &protocol.Notice{UnlistedRefusalCount: uint64(refusals.unlistedCount)}, 0
+	notice := &protocol.Notice{UnlistedRefusalCount: uint64(refusals.unlistedCount), UnlistedPendingCount: uint64(refusals.unlistedPendingCount)}
+	countUnlisted := func(entry protocol.Deferral) {
+		if replicate.Deferral(entry).IsUndecided() {
+			notice.UnlistedPendingCount++
+		} else {
+			notice.UnlistedRefusalCount++
+		}
+	}
+	byteCount := 0
 	// A depot needs every ID to tell only the clients concerned.
 	acceptsLongList := c.hello.Role == string(RoleDepot) && !c.hello.Resumed
 	maxHashCount := c.hello.GetRefusalLimit()
@@ -79,8 +87,12 @@ func (c *noticeClient) sendIfChanged(refusals relayedRefusals) {
 	for _, refusal := range refusals.listed {
 		if !c.canLearnOf(&refusal) {
 			// Most clients hold none of these, so those beyond maxHashCount are not counted.
-			if len(notice.WritableHashes) < maxHashCount && refusal.Reason != replicate.ReasonChangedSinceRefusal && c.mayHaveWritten(&refusal) {
+			switch {
+			case refusal.IsUndecided() || !c.mayHaveWritten(&refusal):
+			case len(notice.WritableHashes) < maxHashCount:
 				notice.WritableHashes = append(notice.WritableHashes, xxh3.HashString(refusal.ID))
+			default:
+				notice.OmitsHashes = true
 			}
 			continue
 		}
@@ -88,12 +100,18 @@ func (c *noticeClient) sendIfChanged(refusals relayedRefusals) {
 		if (acceptsLongList || byteCount <= maxNoticeListBytes) && len(notice.Refused) < c.hello.GetRefusalLimit() {
 			notice.Refused = append(notice.Refused, protocol.Deferral(refusal.Deferral))
 		} else {
-			notice.UnlistedRefusalCount++
+			countUnlisted(protocol.Deferral(refusal.Deferral))
 		}
 	}
 	fitting := protocol.TruncateRefusals(notice.Refused)
-	notice.Refused, notice.UnlistedRefusalCount = fitting, notice.UnlistedRefusalCount+uint64(len(notice.Refused)-len(fitting))
-	if len(notice.Refused)+len(notice.WritableHashes) > 0 || notice.UnlistedRefusalCount > 0 {
+	for _, entry := range notice.Refused[len(fitting):] {
+		countUnlisted(entry)
+	}
+	notice.Refused = fitting
+	if !c.hello.Capabilities.Has(protocol.CapabilityPendingCounts) {
+		notice.UnlistedRefusalCount, notice.UnlistedPendingCount, notice.OmitsHashes = notice.UnlistedRefusalCount+notice.UnlistedPendingCount, 0, false
+	}
+	if len(notice.Refused)+len(notice.WritableHashes) > 0 || notice.UnlistedRefusalCount+notice.UnlistedPendingCount > 0 {
 		notice.RelayPath = refusals.path
 	}
 	notice.UnsubscribedChannels, notice.UnsubscribedCount = listUnsubscribedChannels(c.access, c.hello.RequestedChannels)
@@ -147,7 +165,11 @@ func (r *refusalRelay) publish(handle *store.Handle, epoch uint64, ledger upload
 	if err != nil {
 		return err
 	}
-	next := relayedRefusals{unlistedCount: refusals.UnlistedCount, path: slices.Concat(refusals.Path, []uint64{epoch})}
+	next := relayedRefusals{unlistedCount: refusals.UnlistedCount, unlistedPendingCount: refusals.UnlistedPendingCount, path: slices.Concat(refusals.Path, []uint64{epoch})}
+	// A refusal concerns no client until its ID has arrived, just as on a depot that is cut off.
+	if newest := ledger.GetNewest(); newest.AwaitsRanges {
+		next.unlistedCount -= newest.UnlistedRefusalCount
+	}
 	for _, entry := range refusals.Listed {
 		refusal, err := readRelayedRefusal(handle, ledger, entry)
 		if err == nil {
@@ -186,7 +208,7 @@ func readRelayedRefusal(handle *store.Handle, ledger uploads.Ledger, entry repli
 	}
 	if entry.Reason == replicate.ReasonChangedSinceRefusal || ledger.IsUnanswered(store.Entry{Sequence: sequence, Origin: refusal.origin}) {
 		refusal.Reason = replicate.ReasonChangedSinceRefusal
-	} else if entry.Reason == replicate.ReasonWithheld {
+	} else if entry.Reason == replicate.ReasonWithheld || entry.Reason == replicate.ReasonUnverified {
 		refusal.Reason = entry.Reason
 	}
 	return refusal, err

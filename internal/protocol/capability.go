@@ -45,6 +45,8 @@ const (
 	CapabilityLongExclusions
 	// CapabilitySoughtLength adds Fetch.SoughtLength.
 	CapabilitySoughtLength
+	// CapabilityPendingCounts adds Acknowledgement.PendingCount, and Notice.UnlistedPendingCount and OmitsHashes.
+	CapabilityPendingCounts
 	capabilityLimit
 )
 

@@ -226,7 +226,8 @@ func (m *Acknowledgement) transcode(c *codec) {
 	c.transcodeVarint(&m.Through)
 	c.transcodeVarint(&m.ChangedCount)
 	hasCounts, hasReport, hasDelivery := m.Counts != nil, m.Report != nil, m.Delivery != nil
-	c.transcodeFlags(&m.Settled, &hasCounts, &m.FeedComplete, &hasReport, &hasDelivery, &m.HasSupersededLeaf)
+	hasPendingCount := m.PendingCount != nil
+	c.transcodeFlags(&m.Settled, &hasCounts, &m.FeedComplete, &hasReport, &hasDelivery, &m.HasSupersededLeaf, &m.HasRanges, &hasPendingCount)
 	transcodeList(c, &m.Deferred, MaxDeferred, transcodeDeferred)
 	c.transcodeVarint(&m.DeferredCount)
 	transcodeOptional(c, &m.Counts, hasCounts, transcodeCounts)
@@ -235,6 +236,7 @@ func (m *Acknowledgement) transcode(c *codec) {
 		c.transcodeVarint(&delivery.Through)
 		c.transcodeVarint(&delivery.RefusedCount)
 	})
+	transcodeOptional(c, &m.PendingCount, hasPendingCount, (*codec).transcodeVarint)
 	if c.hasTrailer(len(m.DeferredRange) > 0) {
 		transcodeList(c, &m.DeferredRange, MaxDeferred, transcodeDeferred)
 	}
@@ -273,6 +275,9 @@ func (m *Checkpoint) transcode(c *codec) {
 	if c.hasTrailer(hasBounds) {
 		c.transcodeVarint(&m.UnlistedRefusalCount)
 		c.transcodeVarint(&m.ExpiryDay)
+	}
+	if c.hasTrailer(m.UnlistedPendingCount > 0) {
+		c.transcodeVarint(&m.UnlistedPendingCount)
 	}
 }
 

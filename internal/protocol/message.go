@@ -158,6 +158,10 @@ type Acknowledgement struct {
 	Delivery *Delivery
 	// DeferredRange needs CapabilityRefusalRanges. It lists every deferred document from its first ID to its last.
 	DeferredRange []Deferral
+	// HasRanges tells that DeferredRange, in this session and later ones, lists every document that Deferred omits.
+	HasRanges bool
+	// PendingCount needs CapabilityPendingCounts. It is the part of DeferredCount that only waits, if Deferred is truncated and Settled is set.
+	PendingCount *uint64
 }
 
 // Delivery tells how far a receiver is complete while documents are in transfer.
@@ -213,6 +217,8 @@ type Checkpoint struct {
 	Delivered []uint64
 	// UnlistedRefusalCount counts the refusals before Cursors that Deferred had no room for.
 	UnlistedRefusalCount uint64
+	// UnlistedPendingCount of them only waited.
+	UnlistedPendingCount uint64
 	// ExpiryDay, unless 0, is when the checkpoint may be deleted, in days since the Unix epoch.
 	ExpiryDay uint64
 }

@@ -40,6 +40,10 @@ type Notice struct {
 	// WritableHashes needs CapabilityWriterNotices. It has the XXH3 hashes of the IDs of further refused
 	// documents, which the client may write but is not known to hold or read.
 	WritableHashes []uint64
+	// UnlistedPendingCount counts the documents beyond Refused that have changed since their refusal. OmitsHashes tells
+	// that WritableHashes is truncated. Both need CapabilityPendingCounts.
+	UnlistedPendingCount uint64
+	OmitsHashes          bool
 }
 
 func (*Notice) messageType() messageType { return typeNotice }
@@ -51,7 +55,12 @@ func (m *Notice) transcode(c *codec) {
 	transcodeList(c, &m.RelayPath, maxRelayPathLength, (*codec).transcodeFixed64)
 	transcodeList(c, &m.UnsubscribedChannels, MaxChannels, (*codec).transcodeText)
 	c.transcodeVarint(&m.UnsubscribedCount)
-	if c.hasTrailer(len(m.WritableHashes) > 0) {
+	isTruncated := m.UnlistedPendingCount > 0 || m.OmitsHashes
+	if c.hasTrailer(len(m.WritableHashes) > 0 || isTruncated) {
 		transcodeList(c, &m.WritableHashes, MaxDeferred, (*codec).transcodeFixed64)
+	}
+	if c.hasTrailer(isTruncated) {
+		c.transcodeVarint(&m.UnlistedPendingCount)
+		c.transcodeFlags(&m.OmitsHashes)
 	}
 }

@@ -46,8 +46,9 @@ type checkpoint struct {
 	positions     map[string]uint64
 	// deferred maps a document ID to the reason why it is not merged.
 	deferred map[string]string
-	// refusalBytes measures the refusals in deferred. unlistedCount counts further ones before the positions.
-	refusalBytes, unlistedCount int
+	// refusalBytes measures the refusals in deferred. unlistedCount counts further ones before the positions,
+	// and unlistedPendingCount those of them that were Deferral.IsPending.
+	refusalBytes, unlistedCount, unlistedPendingCount int
 	// stagedStates maps a document in deferred to the digest of a staged transfer, if merging that
 	// staged transfer completes the document. Any other is requested again afterwards.
 	stagedStates map[string]uint64
@@ -151,7 +152,7 @@ func (c *checkpoint) restore(stored *protocol.Checkpoint) {
 	for _, state := range stored.StagedStates {
 		c.stagedStates[state.ID] = state.Digest
 	}
-	c.unlistedCount = int(stored.UnlistedRefusalCount)
+	c.unlistedCount, c.unlistedPendingCount = int(stored.UnlistedRefusalCount), int(stored.UnlistedPendingCount)
 	c.retryPosition, c.retryTime = stored.RetryPosition, time.Unix(int64(stored.RetryTime), 0)
 }
 
@@ -211,7 +212,8 @@ func (s *session) encodeCheckpoint(c *checkpoint) []store.MetadataEntry {
 	for _, entry := range record.Deferred {
 		record.Delivered = append(record.Delivered, c.delivery.pending[entry.ID])
 	}
-	record.UnlistedRefusalCount, record.ExpiryDay = uint64(c.unlistedCount), s.computeExpiryDay()
+	record.UnlistedRefusalCount, record.UnlistedPendingCount = uint64(c.unlistedCount), uint64(c.unlistedPendingCount)
+	record.ExpiryDay = s.computeExpiryDay()
 	record.RetryPosition, record.RetryTime = c.retryPosition, uint64(max(0, c.retryTime.Unix()))
 	for _, id := range slices.Sorted(maps.Keys(c.stagedStates)) {
 		record.StagedStates = append(record.StagedStates, protocol.Offer{ID: id, Digest: c.stagedStates[id]})

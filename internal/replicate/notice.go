@@ -14,6 +14,8 @@ const (
 	ReasonWithheld = "refused by the server's upstream; the server's status has the reason"
 	// ReasonChangedSinceRefusal is no refusal of the current state.
 	ReasonChangedSinceRefusal = "the server's upstream has refused an earlier state, and has not answered the current one"
+	// ReasonUnverified is no known refusal either. The client gives it for a document that a truncated notice may omit.
+	ReasonUnverified = "the server's upstream has refused more documents than the server can name, perhaps also this one"
 )
 
 // StatusCallbacks exchange what a node needs to report a true status. Each is optional.
@@ -57,10 +59,15 @@ func (s *session) handleNotice(m *protocol.Notice) error {
 	if err := s.resolveWritableHashes(m); err != nil {
 		return err
 	}
+	if err := s.addUnverifiedEdits(m); err != nil {
+		return err
+	}
 	if s.options.OnNotice != nil {
 		s.options.OnNotice(m)
 	}
-	s.updateProgress(func(p *Progress) { p.hasRelayedRefusals = len(m.Refused) > 0 || m.UnlistedRefusalCount > 0 })
+	s.updateProgress(func(p *Progress) {
+		p.hasRelayedRefusals = len(m.Refused) > 0 || m.UnlistedRefusalCount+m.UnlistedPendingCount > 0
+	})
 	return nil
 }
 
@@ -78,6 +85,29 @@ func (s *session) resolveWritableHashes(m *protocol.Notice) error {
 		m.Refused = append(m.Refused, protocol.Deferral{ID: id, Reason: ReasonWithheld})
 	}
 	return err
+}
+
+// addUnverifiedEdits adds to m.Refused the hidden edits of this node, if m omits hashes that may be theirs.
+func (s *session) addUnverifiedEdits(m *protocol.Notice) error {
+	if !m.OmitsHashes {
+		return nil
+	}
+	isListed := make(map[string]bool, len(m.Refused))
+	for _, entry := range m.Refused {
+		isListed[entry.ID] = true
+	}
+	ids, err := s.database.ListHiddenEdits()
+	for _, id := range ids {
+		if !isListed[id] {
+			m.Refused = append(m.Refused, protocol.Deferral{ID: id, Reason: ReasonUnverified})
+		}
+	}
+	return err
+}
+
+// IsUndecided tells that an entry of a Notice makes its document pending, and not refused.
+func (s Deferral) IsUndecided() bool {
+	return s.Reason == ReasonChangedSinceRefusal || s.Reason == ReasonUnverified
 }
 
 // reportIntactHistory takes the server's Hello before the session is established.

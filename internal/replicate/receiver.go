@@ -271,8 +271,8 @@ func (r *receiver) advance(ctx context.Context) error {
 	if len(r.checkpoint.deferred) > maxDeferred {
 		return fmt.Errorf("%w: more than %d documents are deferred", store.ErrLimitExceeded, maxDeferred)
 	}
-	if r.checkpoint.unlistedCount > 0 && len(r.checkpoint.deferred) == 0 {
-		return errUnlistedRefusals // Whatever let the listed documents pass may apply to these.
+	if r.isUnlistedRetryDue() {
+		return errUnlistedRefusals
 	}
 	err := r.reportProgress()
 	if r.flushTimer == nil && (r.checkpoint.isChanged && (len(r.requests.pending) > 0 || !r.pages.pushed.isIdle()) || len(r.downloads.byID) > 0) {

@@ -69,6 +69,10 @@ func (a *acknowledger) acknowledge(settled bool, delivery *protocol.Delivery) er
 	message.Settled = settled
 	message.Deferred = a.listReportedDeferred(settled)
 	message.DeferredCount = uint64(a.checkpoint.countDeferred())
+	if settled && uint64(len(message.Deferred)) < message.DeferredCount && a.hasCapability(protocol.CapabilityPendingCounts) {
+		message.PendingCount = new(uint64(a.checkpoint.countPending()))
+	}
+	message.HasRanges = a.sendsRanges() && a.checkpoint.unlistedCount == 0
 	a.addReplicaReport(&message)
 	if a.hasCapability(protocol.CapabilityDelivery) {
 		message.Delivery = delivery

@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"errors"
+	"time"
 
 	"github.com/portmere/coppice/internal/store"
 )
@@ -10,7 +11,11 @@ import (
 // The checkpoint passes those too, so that they hold up no other document. They cannot be requested by ID,
 // so a later session retries them by reading the feed from its start.
 
-const maxRefusalBytes = 4 << 20
+const (
+	maxRefusalBytes = 4 << 20
+	// unlistedRetryInterval limits a continuous session with unlisted refusals, even if the listed ones all stay.
+	unlistedRetryInterval = 10 * time.Minute
+)
 
 var errUnlistedRefusals = errors.New("a new session must retry the refused documents that the server could not list")
 
@@ -34,9 +39,34 @@ func (c *checkpoint) setDeferral(id, reason string) {
 // countDeferred includes the unlisted refusals, which count once for each refused change.
 func (c *checkpoint) countDeferred() int { return len(c.deferred) + c.unlistedCount }
 
+// countPending returns the part of countDeferred that is Deferral.IsPending.
+func (c *checkpoint) countPending() int {
+	count := c.unlistedPendingCount
+	for _, reason := range c.deferred {
+		if (Deferral{Reason: reason}).IsPending() {
+			count++
+		}
+	}
+	return count
+}
+
+// hasRoomForRefusals tells that most listed refusals have passed. Whatever let them pass may apply to the unlisted ones.
+func (c *checkpoint) hasRoomForRefusals() bool {
+	return c.refusalBytes <= maxRefusalBytes/2 && len(c.delivery.pending) == 0
+}
+
+// isUnlistedRetryDue tells that the session must end with errUnlistedRefusals.
+func (r *receiver) isUnlistedRetryDue() bool {
+	isOld := r.local.Continuous && !r.isResumed && r.acknowledger.sent.Settled && time.Since(r.startTime) >= unlistedRetryInterval
+	return r.checkpoint.unlistedCount > 0 && (r.checkpoint.hasRoomForRefusals() || isOld)
+}
+
 // limitRefusals follows the refusal of id, and replaces its entry with a count if the list exceeds maxRefusalBytes.
 func (q *retryQueue) limitRefusals(id string) {
 	if c := q.checkpoint; c.refusalBytes > maxRefusalBytes && !q.isClient && q.options.Handle.Access().Tier == store.TierDevice {
+		if (Deferral{Reason: c.deferred[id]}).IsPending() {
+			c.unlistedPendingCount++
+		}
 		c.setDeferral(id, "")
 		c.unlistedCount++
 		delete(q.attempts, id)
@@ -45,8 +75,8 @@ func (q *retryQueue) limitRefusals(id string) {
 
 // rewindToUnlistedRefusals runs at the start of a session. A resumed one keeps its positions, or it might never progress.
 func (c *checkpointer) rewindToUnlistedRefusals() {
-	if c.unlistedCount > 0 && (!c.isResumed || c.refusalBytes == 0) {
+	if c.unlistedCount > 0 && (!c.isResumed || c.hasRoomForRefusals()) {
 		clear(c.positions)
-		c.unlistedCount = 0
+		c.unlistedCount, c.unlistedPendingCount = 0, 0
 	}
 }

@@ -20,10 +20,14 @@ func (s *session) receivesRefusalRanges() bool {
 		s.getProgress().Push.refusedCount > protocol.MaxReportedDeferred && s.hasCapability(protocol.CapabilityRefusalRanges)
 }
 
+func (a *acknowledger) sendsRanges() bool {
+	return a.isResumed && a.peer.Role == depotRole && a.hasCapability(protocol.CapabilityRefusalRanges)
+}
+
 // planRanges follows a settled acknowledgement. Each session begins at another range, since it may not reach the last.
 func (a *acknowledger) planRanges() {
 	listedCount := len(a.sent.Deferred)
-	if !a.isResumed || a.peer.Role != depotRole || !a.hasCapability(protocol.CapabilityRefusalRanges) || listedCount == len(a.checkpoint.deferred) {
+	if !a.sendsRanges() || listedCount == len(a.checkpoint.deferred) {
 		a.unsentRanges = nil
 		return
 	}

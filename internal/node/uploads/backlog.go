@@ -20,7 +20,8 @@ type Backlog struct {
 // documents that handle does not hold. Some may concern an earlier state.
 func (l Ledger) ListRefusals(handle *store.Handle) (Refusals, error) {
 	newest := l.GetNewest()
-	refusals := Refusals{UnlistedCount: newest.UnlistedRefusalCount + newest.Relayed.UnlistedCount, Path: newest.Relayed.Path}
+	refusals := newest.Relayed
+	refusals.Listed, refusals.UnlistedCount = nil, refusals.UnlistedCount+newest.UnlistedRefusalCount
 	entries := slices.DeleteFunc(slices.Concat(newest.Unmerged, newest.Relayed.Listed), replicate.Deferral.IsPending)
 	if len(entries) == 0 {
 		return refusals, nil
@@ -52,7 +53,8 @@ func (l Ledger) MeasureBacklog(handle *store.Handle, channels []string) (Backlog
 			isCounted[entry.ID] = true
 		}
 	}
-	backlog := Backlog{len(isCounted) + newest.UnmergedCount - len(newest.Unmerged) + newest.Relayed.UnlistedCount, refusals}
+	backlog := Backlog{len(isCounted) + newest.UnmergedCount - len(newest.Unmerged) + newest.Relayed.countUnlisted(), refusals}
+	backlog.Refusals.UnlistedPendingCount = 0
 
 	isUnanswered := map[string]bool{}
 	cursors := make([]store.Cursor, max(1, len(channels)))
@@ -75,7 +77,7 @@ func (l Ledger) MeasureBacklog(handle *store.Handle, channels []string) (Backlog
 		}
 	}
 	backlog.Refusals.Listed = slices.DeleteFunc(backlog.Refusals.Listed, func(entry replicate.Deferral) bool {
-		return isUnanswered[entry.ID] || entry.Reason == replicate.ReasonChangedSinceRefusal
+		return isUnanswered[entry.ID] || entry.IsUndecided()
 	})
 	return backlog, err
 }

@@ -3,7 +3,6 @@ package uploads
 import (
 	"slices"
 
-	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -34,7 +33,7 @@ func (l Ledger) GetDocumentStatus(handle *store.Handle, id string) (DocumentStat
 	}
 	newest := l.GetNewest()
 	status := DocumentStatus{State: StateUploaded}
-	isAcknowledged := entry.Sequence <= newest.Through && newest.UnmergedCount == len(newest.Unmerged) && newest.Relayed.UnlistedCount == 0
+	isAcknowledged := entry.Sequence <= newest.Through && newest.UnmergedCount == len(newest.Unmerged) && newest.Relayed.countUnlisted() == 0
 	if !isAcknowledged && !l.isFromServer(entry) {
 		status.State = StatePending
 	}
@@ -45,7 +44,7 @@ func (l Ledger) GetDocumentStatus(handle *store.Handle, id string) (DocumentStat
 			status.State = StatePending
 		case deferral.IsPending():
 			status = DocumentStatus{StatePending, deferral.Reason}
-		case l.IsUnanswered(entry) || deferral.Reason == replicate.ReasonChangedSinceRefusal:
+		case l.IsUnanswered(entry) || deferral.IsUndecided():
 			status.State = StatePending
 		default:
 			return DocumentStatus{StateRefused, deferral.Reason}, nil

@@ -30,6 +30,8 @@ type Record struct {
 	Unmerged             []replicate.Deferral `json:"unmerged,omitempty"`
 	UnmergedCount        int                  `json:"unmerged_count,omitzero"`
 	UnlistedRefusalCount int                  `json:"unlisted_refusal_count,omitzero"`
+	// AwaitsRanges tells that later acknowledgements will list those.
+	AwaitsRanges bool `json:"awaits_ranges,omitzero"`
 	// Relayed holds the documents that the server accepted and its own upstream refused.
 	Relayed Refusals `json:"relayed,omitzero"`
 	// PrecedesRefusal tells that another server has relayed a new refusal since the acknowledgement.
@@ -46,17 +48,21 @@ type Record struct {
 type Refusals struct {
 	Listed        []replicate.Deferral `json:"listed,omitempty"`
 	UnlistedCount int                  `json:"unlisted_count,omitzero"`
+	// UnlistedPendingCount counts further documents, which have changed since their refusal.
+	UnlistedPendingCount int `json:"unlisted_pending_count,omitzero"`
 	// Path holds the epochs of the nodes that relayed the refusals.
 	Path []uint64 `json:"path,omitempty"`
 }
 
 // ConvertNotice returns the refusals of m.
 func ConvertNotice(m *protocol.Notice) Refusals {
-	return Refusals{replicate.ConvertDeferred(m.Refused), int(min(m.UnlistedRefusalCount, maxCount)), m.RelayPath}
+	return Refusals{replicate.ConvertDeferred(m.Refused), int(min(m.UnlistedRefusalCount, maxCount)), int(min(m.UnlistedPendingCount, maxCount)), m.RelayPath}
 }
 
 // Count returns the size of the set.
-func (r Refusals) Count() int { return len(r.Listed) + r.UnlistedCount }
+func (r Refusals) Count() int { return len(r.Listed) + r.countUnlisted() }
+
+func (r Refusals) countUnlisted() int { return r.UnlistedCount + r.UnlistedPendingCount }
 
 // Ledger holds one record per server, least recently acknowledged first. It is immutable: each
 // method that takes an event returns the ledger after it.
@@ -179,16 +185,26 @@ func (l Ledger) AddAcknowledgement(epoch uint64, m *protocol.Acknowledgement) Le
 			r.EarlierEpochs = nil
 		}
 		r.UnlistedRefusalCount = min(r.UnlistedRefusalCount, count-len(unmerged))
-		// A pause or a full disk defers many documents, and refuses none.
-		if m.Settled && (len(unmerged) == 0 || slices.ContainsFunc(unmerged, func(entry replicate.Deferral) bool { return !entry.IsPending() })) {
-			r.UnlistedRefusalCount = count - len(unmerged)
-		} else if m.Settled {
-			r.UnlistedRefusalCount = 0
+		if m.Settled {
+			r.UnlistedRefusalCount, r.AwaitsRanges = countUnlistedRefusals(m, unmerged), m.HasRanges
 		}
 	})
 	index := l.findRecord(epoch)
 	record := l[index]
 	return append(slices.Delete(l, index, index+1), record)
+}
+
+// countUnlistedRefusals takes a settled acknowledgement, and those of its deferred documents that are known.
+func countUnlistedRefusals(m *protocol.Acknowledgement, listed []replicate.Deferral) int {
+	unlistedCount := countDeferred(m) - len(listed)
+	pendingCount := len(listed) - len(slices.DeleteFunc(slices.Clone(listed), replicate.Deferral.IsPending))
+	switch {
+	case m.PendingCount != nil:
+		return max(0, unlistedCount-max(0, int(min(*m.PendingCount, maxCount))-pendingCount))
+	case pendingCount > 0: // A pause or a full disk defers many documents, and refuses none.
+		return 0
+	}
+	return unlistedCount
 }
 
 // replaceRange returns the sorted entries with those from the first ID of current to its last replaced by current.
