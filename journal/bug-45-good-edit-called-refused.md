@@ -13,3 +13,7 @@
 **Cost.** A refused document that is edited again can be discarded only after the next sync.
 
 The helper `push` of the security tests took the first acknowledgement for the refusal. It now answers the retry, and the expected reasons are unchanged.
+
+**In `refused_count`.** The tester of the fixes of sync found the bug again beyond each list. Edits that waited for a full hub counted as refused beside one real refusal, and so did
+corrected edits beyond the 8 KiB of a notice. An acknowledgement and a notice now count the pending documents apart, under one more capability. With an older server,
+unlisted documents count as refused only if no listed one is pending. Tests: `TestContinuousLinkRetriesUnlistedDeferrals`, `TestCorrectedEditsBehindACutOffDepotAreNotRefused`.

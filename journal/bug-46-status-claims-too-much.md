@@ -12,4 +12,8 @@
 
 **Cost.** Two capabilities, at most one small frame a second, and a scan of the client's ids for each notice with hashes.
 
-**Left.** A tablet gets at most 4,096 hashes, or 1,024 in a resumed session. `last_complete` can be ahead by a second and the link's latency.
+**Truncated hashes.** A tablet gets at most 4,096 hashes, or 1,024 in a resumed session, and missed a refusal beyond them. The notice now says that it omits some, and the
+client then counts each of its own hidden edits as pending. Requesting those documents would be exact, but might use up every short connection.
+Test: `TestHiddenEditStaysPendingBehindATruncatedNotice`. Cost: an accepted hidden edit is pending too, while the depot has that many refusals.
+
+**Left.** `last_complete` can be ahead by a second and the link's latency.

@@ -12,4 +12,5 @@
 
 **Cost.** A capability. On a breaking link, more than 256 refusals are retried up to a minute later, or by the next one-shot sync.
 
-**Left.** Until every range has arrived, the depot still reports the number of the rest to all clients.
+**While the ranges arrive.** The depot reported the number of the rest to all clients. It now reports only the refusals whose ids it has, if the hub announces ranges.
+That is what a cut-off depot does. Test: `TestOtherCrewCountsNoRefusalWhileItsDepotLearnsThem`. Cost: an author learns of its refusal only with that range.

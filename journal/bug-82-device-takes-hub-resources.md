@@ -16,3 +16,6 @@
 ending the session at the limit would have. The next ordinary session retries them by reading the feed from its start. The 60,000 ids now hold 24 MiB of the heap.
 Test: `TestRefusedIDsOfOneDeviceTakeBoundedMemory`, which now measures the stored list instead of the reported count.
 Cost: such a device reconciles in every sync, and an unlisted document that it corrects stays counted until then. The limit is per session, of which a credential has 32, and does not apply to depots.
+
+**A stall that this caused.** The tester of the fixes of sync filled a hub while a connected tablet wrote 45,000 orders. The unlisted ones were retried only once the list was empty, which one
+lasting refusal prevented. The session now ends when the list has shrunk to half of its limit, and otherwise after 10 minutes. Test: `TestContinuousLinkRetriesUnlistedDeferrals`.

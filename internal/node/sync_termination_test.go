@@ -95,7 +95,7 @@ func checkImportedUpload(t *testing.T, upstream string) {
 		f.tablet.sync()
 		for index := range 50 {
 			path := []revtree.RevisionID{revtree.NewHashedRevisionID(1, [16]byte(f.generateBytes(16)))}
-			f.writeEdits(f.tablet, store.Edit{ID: fmt.Sprint("order-", index), Path: path, Body: f.generateBody(7600)})
+			f.writeEdits(f.tablet, store.Edit{ID: fmt.Sprint("order-", index), Path: path, Body: f.generateBody(5000)})
 		}
 		upload := f.tablet.sync()
 		if byteCount := upload.BytesReceived + f.tablet.sync().BytesReceived; byteCount > upload.BytesSent/4 {
