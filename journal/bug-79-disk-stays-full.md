@@ -15,4 +15,8 @@ A tablet's tables have 1 MiB instead of 16, and it compacts if 8 MiB are free.
 
 **What failed.** Small tables alone freed nothing, because the test for room still required three quarters of the reserve.
 
-**Left.** With less than 8 MiB free, or after a compaction that did not fit, a tablet still needs room for all its live keys. `TestTabletWithAlmostNoFreeSpaceRegainsSpace` is expected to fail.
+**Second fix.** When another program had left less than 8 MiB, no compaction fitted. A tablet with 16 MiB of tables now keeps those 8 MiB as ballast, and deletes it before it compacts:
+`TestTabletRegainsSpaceAfterAnotherProgramHasFilledItsDisk`. That costs it 8 MiB of disk.
+
+**Left.** A tablet that never had 56 MiB free has no such ballast, which would take a sixth of what a 64 MiB disk can store. It still needs room for all its live keys, and so does one
+whose compaction did not fit. `TestTabletWithAlmostNoFreeSpaceRegainsSpace` is expected to fail.

@@ -88,8 +88,16 @@ func TestCloneInTheSameLocationSparesAnOriginalThatIsCutOff(t *testing.T) {
 
 func TestTabletWithAlmostNoFreeSpaceRegainsSpace(t *testing.T) {
 	knownbug.ExpectFailure(t, 79, "the tablet refuses a write")
+	checkTabletRegainsSpace(t, 64<<20)
+}
+
+func TestTabletRegainsSpaceAfterAnotherProgramHasFilledItsDisk(t *testing.T) {
+	checkTabletRegainsSpace(t, 256<<20)
+}
+
+func checkTabletRegainsSpace(t *testing.T, diskBytes int64) {
 	bubbletest.Run(t, func(t *testing.T) {
-		disk := disktest.NewFS(vfs.NewMem(), 64<<20)
+		disk := disktest.NewFS(vfs.NewMem(), diskBytes)
 		tablet := openFixture(t, Options{FS: disk})
 		var revisions []revtree.RevisionID
 		for index := range 30 {

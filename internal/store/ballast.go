@@ -83,6 +83,16 @@ func (e *engine) computeBallastLimit() (limit uint64, minBytes int64) {
 	return limit, minBallastBytes
 }
 
+// computeCompactionBallast returns the room for one compaction of a small store, or 0 while its tables are smaller than the
+// reserve. Compacting those could not regain the reserve from a free space that holds no compaction.
+func (e *engine) computeCompactionBallast() int64 {
+	tuning := e.store.tuning
+	if !tuning.IsSmall || uint64(e.Metrics().Total().TablesSize) < tuning.reserveDiskBytes {
+		return 0
+	}
+	return smallCompactionTableCount * int64(tuning.TableBytes)
+}
+
 // runBallastAdjustments follows the growth of a server's log until e closes. An idle server flushes instead.
 func (e *engine) runBallastAdjustments() {
 	for {
@@ -122,8 +132,13 @@ func (s *Store) adjustBallast() {
 		return
 	}
 	limit, minBytes := g.engine.computeBallastLimit()
-	if uint64(s.ballast.size.Load()) > 2*limit {
+	compactionBytes := g.engine.computeCompactionBallast()
+	if uint64(s.ballast.size.Load()) > max(2*limit, uint64(compactionBytes)) {
 		s.ballast.release()
+	}
+	// The store's own writes stop at the reserve, where a compaction fits, so this part is taken only from ample free space.
+	if compactionBytes > s.ballast.size.Load() && s.hasFreeBytes(uint64(compactionBytes)+3*s.tuning.reserveDiskBytes) {
+		s.ballast.extend(compactionBytes)
 	}
 	for size := int64(1) << bits.Len64(limit) / 2; size >= minBytes && size > s.ballast.size.Load(); size /= 2 {
 		// The ballast must never be what takes the free space below the reserve.

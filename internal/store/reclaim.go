@@ -74,7 +74,7 @@ func (r *spaceReclaimer) reclaimSpace(ctx context.Context) error {
 	}
 	// Pebble compacts only after further writes, which a full disk refuses. A hub's tables are too large to rewrite unasked.
 	changeCount, needsSpace := r.countChanges(), e.isOutOfSpace() || d.staging.index.removalCount.Load() > removalCount
-	if needsSpace && changeCount != r.compactedChangeCount && e.store.options.Profile != ProfileServer && d.compactor.hasSpaceForCompaction() {
+	if needsSpace && changeCount != r.compactedChangeCount && e.store.options.Profile != ProfileServer && d.compactor.makeSpaceForCompaction() {
 		r.compactedChangeCount = changeCount
 		err = errors.Join(err, d.compactor.compactTables(ctx, true))
 	}
@@ -114,6 +114,13 @@ func (s *Store) removeObsoleteFiles(readOnlyCause error) (hasRemoved bool) {
 		}
 	}
 	return hasRemoved
+}
+
+// makeSpaceForCompaction is hasSpaceForCompaction, and first removes a ballast that has the room for one.
+func (c *compactor) makeSpaceForCompaction() bool {
+	s := c.database.engine.store
+	return c.hasSpaceForCompaction() ||
+		s.tuning.IsSmall && s.ballast.size.Load() >= smallCompactionTableCount*int64(s.tuning.TableBytes) && s.ballast.release() && c.hasSpaceForCompaction()
 }
 
 // hasSpaceForCompaction reports whether the output of a flush and of a compaction fits.

@@ -143,10 +143,12 @@ func (e *engine) checkWritable() error {
 		e.CountCommittedBytes() < e.checkedCommitBytes.Load()+e.store.tuning.MemtableBytes/8 {
 		return nil
 	}
-	err := e.store.checkFreeSpace()
+	err, tuning := e.store.checkFreeSpace(), &e.store.tuning
+	// A pass of the collector adjusts the ballast of a small store to its tables.
+	mayHaveFlushed := tuning.IsSmall && e.CountCommittedBytes()/tuning.MemtableBytes != e.checkedCommitBytes.Load()/tuning.MemtableBytes
 	for _, d := range e.store.getOpenDatabases() {
 		d.collector.noteWrite(now)
-		if err != nil && d.blobIndex.hasEntries() {
+		if err != nil && d.blobIndex.hasEntries() || err == nil && mayHaveFlushed {
 			notify.Send(d.blobIndex.wake)
 		}
 	}
