@@ -426,8 +426,8 @@ func (l *link) syncOnce(ctx context.Context, onProgress func(replicate.Progress)
 	if noticeError := l.checkNotices(&result); err == nil || result.CaughtUp {
 		err = errors.Join(noticeError, err)
 	}
-	if result.Peer != "" && l.attachments.mayLackContent() {
-		err = errors.Join(err, l.attachments.downloadMissing(ctx))
+	if result.Peer != "" && l.settings.Database != authDatabase {
+		err = errors.Join(err, l.attachments.downloadMissing(ctx), l.attachments.copyManualRetentions(ctx))
 	}
 	result.CaughtUp = result.CaughtUp && err == nil
 	return result, err

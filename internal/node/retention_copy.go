@@ -92,6 +92,30 @@ func (m *attachmentManager) runRetentionCopies() {
 	}
 }
 
+// copyManualRetentions ends the sync of a hub whose link does not run runRetentionCopies.
+func (m *attachmentManager) copyManualRetentions(ctx context.Context) (err error) {
+	l := m.link
+	if !m.copiesRetentions() || !l.isManual() || !l.database.HasOnDemandNodes() {
+		return nil
+	}
+	for _, group := range l.groups {
+		l.mutex.Lock()
+		index := slices.IndexFunc(group.urls, func(serverURL string) bool {
+			return group.lastError == nil && remote.RedactURL(serverURL) == group.server
+		})
+		l.mutex.Unlock()
+		if index < 0 {
+			continue
+		}
+		failure := l.node.supervisor.RunOnline(ctx, func(ctx context.Context) error { return m.copyRetentions(ctx, group.urls[index]) })
+		// A peer that is not ready is recovering too, and may be waiting for this sync.
+		if failure != nil && !isFinalCopyError(failure) && remote.GetStatusCode(failure) != http.StatusServiceUnavailable {
+			err = errors.Join(err, fmt.Errorf("%w: copy the removed attachments that a peer retains: %w", ErrIncomplete, failure))
+		}
+	}
+	return err
+}
+
 // copyRetentions goes on after a retention that fails, and returns the first such error, preferring one that is not final.
 func (m *attachmentManager) copyRetentions(ctx context.Context, serverURL string) (firstError error) {
 	for afterKey := []byte(nil); ; {

@@ -3,6 +3,8 @@ package node_test
 import (
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -40,6 +42,20 @@ func TestReadyHubHasCopiedTheRetainedAttachments(t *testing.T) {
 			waitUntilQuiescent()
 			require.NoError(t, hub1.CheckReady(""))
 		}
+		hub1.requireDownloaded(true, photo)
+	})
+}
+
+func TestManualHubCopiesTheRetainedAttachments(t *testing.T) {
+	runWithTwoHubs(t, func(t *testing.T, f *fleet, hub1, _ *member) {
+		photo := hub1.attachPhoto("a")
+		f.addContinuousTablet("tablet", true, "hub-2")
+		hub1.edit("a", "crew")
+		waitUntilQuiescent()
+		link := hub1.Links()[0]
+		link.Manual = true
+		hub1.restartFrom(vfs.NewCrashableMem(), link)
+		hub1.sync()
 		hub1.requireDownloaded(true, photo)
 	})
 }

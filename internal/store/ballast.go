@@ -90,7 +90,7 @@ func (e *engine) computeCompactionBallast() int64 {
 	if !tuning.IsSmall || uint64(e.Metrics().Total().TablesSize) < tuning.reserveDiskBytes {
 		return 0
 	}
-	return smallCompactionTableCount * int64(tuning.TableBytes)
+	return smallCompactionTableCount * tuning.TableBytes
 }
 
 // runBallastAdjustments follows the growth of a server's log until e closes. An idle server flushes instead.

@@ -120,7 +120,7 @@ func (s *Store) removeObsoleteFiles(readOnlyCause error) (hasRemoved bool) {
 func (c *compactor) makeSpaceForCompaction() bool {
 	s := c.database.engine.store
 	return c.hasSpaceForCompaction() ||
-		s.tuning.IsSmall && s.ballast.size.Load() >= smallCompactionTableCount*int64(s.tuning.TableBytes) && s.ballast.release() && c.hasSpaceForCompaction()
+		s.tuning.IsSmall && s.ballast.size.Load() >= smallCompactionTableCount*s.tuning.TableBytes && s.ballast.release() && c.hasSpaceForCompaction()
 }
 
 // hasSpaceForCompaction reports whether the output of a flush and of a compaction fits.
