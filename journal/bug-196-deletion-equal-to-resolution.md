@@ -8,4 +8,4 @@
 
 **Fix.** A tombstone of the sender is also concurrent if the stored state covers none of its dots.
 
-**Test.** The last scenario of `testdata/deletions.txt`. **Cost.** A second, identical deletion reopens a resolved delete conflict in both orders.
+**Test.** The scenario "A former crew deletes its leaf" of `testdata/deletions.txt`. **Cost.** A second, identical deletion reopens a resolved delete conflict in both orders.

@@ -39,5 +39,5 @@ The first version then failed 6 of 20,000 simulation seeds:
 **Cost.** Two version vector entries for a document with two creations. One flag in format 4. An id that is reused for another crew on a node which lacks its
 tombstone now goes to the former crew, as a delete conflict; a reuse on a node that has the tombstone is routed by its own channels.
 
-**Left.** A depot of 0.3.0 or earlier that joins the two before the hub sees them still gives the second creation the document, if the hub's path is pruned.
-Only the first revisions tell that from an old node's move on a long offline branch. `TestCreationJoinedByAnOldDepot` is expected to fail.
+A depot of 0.3.0 or earlier can join the two before the hub sees them. A leaf in its conflict that names only new channels is therefore a move only if the hub finds one of its
+ancestors on a path or in its fingerprints. That depot's own move after more than `revs_limit` offline edits is then overruled, which keeps the document from strangers.

@@ -10,10 +10,9 @@
 
 **Tests.** `testdata/other_writers.txt`. **Cost.** That of the marks.
 
-**Left.** An old server's return to a former channel in those states looks like a stale leaf, and so does any of its moves after an assignment by 0.3.0.
-Recording the assigning revision in the register could tell the first apart, and was not tried.
-The rule that [bug 68](bug-68-old-tablet-moves.md) has for a sole leaf was not extended to servers, because they store a former holder's write unchecked.
-`TestOldServerReturnsADocumentDuringADeleteConflict` is expected to fail.
+A return to a former channel is evident from the [assigning revision](bug-68-old-tablet-moves.md), or if it extends the assigned leaf, which also covers an assignment by 0.3.0.
+
+**Left.** After an assignment by 0.3.0, which records neither marks nor its revision, an old server's move is ignored if a concurrent edit of its parent reaches the hub first.
 
 A tester of this fix found that it misrouted one case that 0.3.0 had right. A tombstone names no channel, so a document that an old server had deleted went to the channels that
 are new since the assignment, even if the server had moved it back or had only added them. A plain move and a deletion leave the same state, so no rule can route the tombstone itself.

@@ -14,12 +14,14 @@ a stale leaf with a new channel counted as a move.
 - A replaced sole leaf with other channels is a move. An upgraded server that overrules such a write always restates, so a carrier cannot pass one off.
 - A restatement of the stored move counts as the same register, and only an unmarked new channel prevents a delete conflict.
 
-**Tests.** `testdata/other_writers.txt`. **Cost.** One restatement for each overruled change of a sole leaf.
+- A write that moves a document records its generation and 12 bits of a hash of its id and rank. A new leaf with other channels that descends from this *assigning revision* was written by a holder,
+  and so is a move: also to a former channel, and through a foreign depot without an attestation. A leaf that forks before a server's assigning revision is concurrent with it, and loses.
 
-**Left.** Two cases. A return to a former channel that the tablet has joined with a concurrent edit has the same leaves and entries as a stale edit.
-Recording the assigning revision in the register could tell them apart, and was not tried. `TestOldTabletReturnsADocumentBesideAnEdit` is expected to fail. And after a restore of the only hub, a 0.2.0 tablet or depot does not offer its removals back,
-so the tablet lacks the order until its next change. No fix for that was tried; `TestRestoreReturnsADocumentToATabletWithoutRemovalOffers` is expected to fail.
+**Tests.** `testdata/other_writers.txt`. **Cost.** One restatement for each overruled change of a sole leaf, and about 10 bytes for a reassigned document.
+A depot that has forwarded the assigning revision can move the document to a former channel, as a tablet would.
 
-Two more cases have scenarios in `testdata/open`. A return to a former channel through another crew's depot is overruled: 0.2.0 attests only a history that has grown, and without
-an attestation the hub cannot tell the move from the depot's own claim. And a move that the tablet uploads after it has pulled a hub's concurrent one beats the hub's, because the
-register does not say which revision made the hub's move. Recording that was not tried.
+**Attempts that failed on paper.** The generation alone does not identify the revision. A former crew's next edit would count as a move after a resolution on its branch, and after
+a return that no write has recorded. The last two scenarios show both.
+
+**Left.** After a restore of the only hub, a 0.2.0 tablet or depot does not offer its removals back, so the tablet lacks the order until its next change.
+`TestRestoreReturnsADocumentToATabletWithoutRemovalOffers` is expected to fail.

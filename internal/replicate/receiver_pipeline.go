@@ -149,5 +149,6 @@ func (s *session) newMergeBatch() store.MergeBatch {
 		LeavesAttachments: s.options.OnDemand && s.hasCapability(protocol.CapabilityOnDemand),
 		FromDepot:         s.peer.Role == depotRole,
 		FromOldDevice:     s.peer.Role == tabletRole && !s.peer.Capabilities.Has(protocol.CapabilityChanges),
+		FromOldServer:     s.peer.Role != tabletRole && !s.peer.Capabilities.Has(protocol.CapabilityChanges),
 	}
 }

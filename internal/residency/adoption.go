@@ -49,7 +49,10 @@ func AdoptChannels(state *revtree.State, channels []string) bool {
 		state.ExtendChannelHistory(added)
 		state.Assign(revtree.Assignment{Number: revtree.UnassignedNumber, Channels: added})
 	}
-	if deletion := state.VersionVector().ReadUnroutedDeletion(); deletion.Number == 0 || deletion.ForkRank > 0 {
+	switch deletion := state.VersionVector().ReadUnroutedDeletion(); {
+	case s.stored.Number > 0 && len(state.ListUnconfirmedChannels()) < len(s.unconfirmedChannels):
+		assign(state, s.currentChannels, kindRestatement, &s.stored) // An attestation of its number proves the confirmation.
+	case deletion.Number == 0 || deletion.ForkRank > 0:
 		s.keepCurrentChannels(state)
 	}
 	return state.Digest() != previousDigest

@@ -21,6 +21,20 @@ const (
 	creationBothHold
 )
 
+// listRelatedLeaves returns the sender's leaves that may have the same first revision as the stored ones. A depot of an
+// earlier release joins two creations without a trace, so a leaf of its conflict needs an ancestor that this node knows.
+func listRelatedLeaves(state *revtree.State, transfer *revtree.Transfer, link Link) []*revtree.Leaf {
+	leaves := slices.Collect(state.RelatedLeaves(transfer))
+	if !link.IsEarlierRelease || !link.IsSenderDepot || link.Sender == SenderUpstream || link.WasPruned == nil || len(leaves) < 2 {
+		return leaves
+	}
+	return slices.DeleteFunc(leaves, func(leaf *revtree.Leaf) bool {
+		path := transfer.GetPath(leaf.ID)
+		return len(path) > 0 && state.FindSharedGeneration(path) == 0 && !link.WasPruned(path[len(path)-1]) &&
+			len(revtree.SubtractChannels(leaf.Channels, state.ChannelHistory())) == len(leaf.Channels)
+	})
+}
+
 // decideCreations sets m.creations and m.creationChannels.
 func (m *Merge) decideCreations(state *revtree.State, link Link) {
 	if m.isRelated && (m.hasDecidedBefore(link) || !m.routesOtherCreation(state, link.Sender)) {

@@ -29,8 +29,8 @@ const (
 // A Link describes the two ends of a merge.
 type Link struct {
 	Sender Sender
-	// IsOldDevice is set if the sender is a tablet of a release without the register.
-	IsOldDevice bool
+	// IsOldDevice and IsOldServer are set if the sender has a release without the register.
+	IsOldDevice, IsOldServer bool
 	// IsEarlierRelease is set if the sender has release 0.3.0 or older, which may join a deletion and an edit without a trace.
 	IsEarlierRelease bool
 	// IsHub is set if the receiver is a hub.
@@ -39,6 +39,8 @@ type Link struct {
 	IsSenderDepot bool
 	// IsLocalCreation is set if no upstream has sent the receiver any of its state.
 	IsLocalCreation bool
+	// WasPruned is revtree.Options.WasPruned.
+	WasPruned func(revtree.RevisionID) bool
 }
 
 // A Merge applies the rules to the merge of one transfer.
@@ -68,7 +70,9 @@ type Merge struct {
 	newTombstones   []revtree.RevisionID
 	// concurrentDeletions are the tombstones of a deleted side that the other side lacks.
 	concurrentDeletions []revtree.RevisionID
-	winner              revtree.RevisionID
+	// disputedTombstones are those that may have opened a delete conflict which only one side has.
+	disputedTombstones []revtree.RevisionID
+	winner             revtree.RevisionID
 	// staleLeaves holds the sender's leaves that state has, or has an ancestor of, outside the current channels.
 	staleLeaves map[revtree.RevisionID]bool
 	// assignedLeaves holds the stored live leaves within the current channels, if a tombstone may cancel them.
@@ -97,7 +101,7 @@ func BeginMerge(state *revtree.State, transfer *revtree.Transfer, link Link) (Me
 	}
 	sender, isHub := link.Sender, link.IsHub
 	m := Merge{snapshot: takeSnapshot(state), transfer: transfer, isUpstream: sender == SenderUpstream, isRelated: state.IsRelated(transfer)}
-	m.received, m.relatedLeaves = readRegister(transfer.VersionVector(), transfer.ChannelHistory()), slices.Collect(state.RelatedLeaves(transfer))
+	m.received, m.relatedLeaves = readRegister(transfer.VersionVector(), transfer.ChannelHistory()), listRelatedLeaves(state, transfer, link)
 	if !isEqualAssignment(m.stored.Assignment, m.received.Assignment) {
 		m.prevailing = findPrevailing(side{&m.stored, state.Leaves()}, side{&m.received, slices.Collect(transfer.Leaves())})
 	}
@@ -107,10 +111,11 @@ func BeginMerge(state *revtree.State, transfer *revtree.Transfer, link Link) (Me
 			m.addsTombstone, m.newTombstones = true, append(m.newTombstones, leaf.ID)
 		}
 	}
+	m.disputedTombstones = listDisputedTombstones(state, transfer)
 	m.mayHideDeletion = link.IsEarlierRelease && len(m.newTombstones) == 1
 	m.decideCreations(state, link)
 	m.keepsCurrentChannels = m.creations == creationStoredHolds || m.hasEarlierFork()
-	m.unrecordedChannels = m.listUnrecordedChannels(state, link.IsOldDevice)
+	m.unrecordedChannels = m.listUnrecordedChannels(state, link)
 	if m.isUpstream {
 		return m, nil
 	}
@@ -124,6 +129,7 @@ func BeginMerge(state *revtree.State, transfer *revtree.Transfer, link Link) (Me
 	}
 	switch {
 	case m.keepsCurrentChannels, sender == SenderHub, sender == SenderReader, m.supersedesContent(state):
+	case sender == SenderForeignDepot && m.relaysHoldersMove(state):
 	case sender == SenderForeignDepot && !isHub && received.Number >= max(stored.Number, 1):
 		// Two depots that are each other's clients would overrule each other without end.
 	case m.received.rank/serverIncrement <= m.stored.rank/serverIncrement, m.stored.hasSeen(&m.received), m.isConcurrentWithServer(sender):
@@ -283,11 +289,31 @@ func (m *Merge) updateDeleteConflict(state *revtree.State) {
 	isLeaf := func(id revtree.RevisionID) bool { return state.Leaf(id) != nil }
 	// A sender that maintains the counter has raised it if it has merged or resolved this conflict.
 	isUnrecorded := !m.isUpstream && m.liveLeafCount == 0 && state.DeleteConflictCounter() == m.deleteConflictCounter
-	if state.LiveLeafCount() > 0 && (slices.ContainsFunc(m.concurrentDeletions, isLeaf) || isUnrecorded && isLeaf(m.winner)) {
+	switch {
+	case state.LiveLeafCount() > 0 && (slices.ContainsFunc(m.concurrentDeletions, isLeaf) || isUnrecorded && isLeaf(m.winner)):
 		openDeleteConflict(state)
-	} else if m.mayHideDeletion && state.LiveLeafCount() == 1 && state.DeleteConflictCounter() == m.deleteConflictCounter && deletesAncestorOfWinner(state, m.newTombstones) {
+	case m.mayHideDeletion && isLeaf(m.newTombstones[0]) && state.LiveLeafCount() == 1 && state.DeleteConflictCounter() == m.deleteConflictCounter &&
+		deletesAncestorOfWinner(state, m.newTombstones):
 		openDeleteConflict(state)
+	case len(m.disputedTombstones) > 0 && !slices.ContainsFunc(m.disputedTombstones, isLeaf):
+		closeDeleteConflict(state) // The other side has extended them, which the first could not see in a pruned path.
 	}
+}
+
+// listDisputedTombstones returns nil unless exactly one side has a delete conflict. It then returns the tombstones that only that side has.
+func listDisputedTombstones(state *revtree.State, transfer *revtree.Transfer) []revtree.RevisionID {
+	if state.LiveLeafCount() == 0 || !transfer.HasLiveLeaf() || state.HasDeleteConflict() == transfer.HasDeleteConflict() {
+		return nil
+	}
+	tombstones, others := listTombstones(state.Leaves()), listTombstones(slices.Collect(transfer.Leaves()))
+	if transfer.HasDeleteConflict() {
+		tombstones, others = others, tombstones
+	}
+	slices.SortFunc(others, revtree.RevisionID.Compare)
+	return slices.DeleteFunc(tombstones, func(id revtree.RevisionID) bool {
+		_, isShared := slices.BinarySearchFunc(others, id, revtree.RevisionID.Compare)
+		return isShared
+	})
 }
 
 // cancelsAssignedLeaves reports whether deletions have left only stale leaves, unknown to their writers: those
@@ -376,7 +402,8 @@ func (m *Merge) deriveRouting(state *revtree.State) {
 func (m *Merge) listMovedChannels(state *revtree.State, assigned []string) (moved []string, hasAssignedLeaf bool) {
 	newChannels := m.listNewChannels(state)
 	if state.LiveLeafCount() == 0 && len(newChannels) > 0 && m.stored.Number == 0 {
-		return newChannels, true // A tombstone does not name the last channels.
+		// A tombstone does not name the last channels. One with an entry was adopted or substituted.
+		return slices.DeleteFunc(newChannels, func(channel string) bool { return !m.isUnrecorded(channel) }), true
 	}
 	for _, leaf := range m.relatedLeaves {
 		switch {

@@ -222,7 +222,7 @@ func (f *modelFleet) mergeState(target, source *modelNode, sender Sender) error 
 	previousDigest, transfer := target.state.Digest(), requestTransfer(target.state, source.state)
 	merge, err := BeginMerge(target.state, transfer, Link{
 		Sender: sender, IsOldDevice: source.isOld && source.role == roleTablet, IsHub: target.role == roleHub, IsSenderDepot: source.role == roleDepot,
-		IsEarlierRelease: source.isOld, IsLocalCreation: !target.hasPulled,
+		IsOldServer: source.isOld && source.role != roleTablet, IsEarlierRelease: source.isOld, IsLocalCreation: !target.hasPulled,
 	})
 	if err != nil && !target.isOld {
 		return err

@@ -11,7 +11,6 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/revtree"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -22,6 +21,7 @@ import (
 //	foreign NODE LEAF PARENT CHANNELS the same from a stock device that may not read the document
 //	resolve NODE LEAF PARENT CHANNELS
 //	toggle NODE LEAF PARENT CHANNEL N N writes, of which every second adds a channel to CHANNEL
+//	edit NODE LEAF PARENT CHANNELS N  N writes with the same channels
 //	mark NODE CHANNEL                 the entry of a channel that was never assigned
 //	upgrade OLD-NODE NODE             NODE gets a copy of the state
 //	pull CLIENT SERVER
@@ -39,6 +39,13 @@ type scenario struct {
 	// writers has the id of each node, and paths the path of each named revision.
 	writers map[string]revtree.WriterID
 	paths   map[string][]revtree.RevisionID
+	// fingerprints holds what each node has pruned.
+	fingerprints map[prunedRevision]bool
+}
+
+type prunedRevision struct {
+	node        string
+	fingerprint uint64
 }
 
 var sendersByName = map[string]Sender{
@@ -49,7 +56,11 @@ func (s *scenario) getNode(name string) (*revtree.State, revtree.Options) {
 	if s.states[name] == nil {
 		s.states[name], s.writers[name] = new(revtree.State), revtree.WriterID(len(s.writers)+1)
 	}
-	return s.states[name], revtree.Options{DocumentID: "order", Writer: s.writers[name], RevsLimit: s.revsLimit}
+	return s.states[name], revtree.Options{
+		DocumentID: "order", Writer: s.writers[name], RevsLimit: s.revsLimit,
+		OnPrune:   func(_, fingerprint uint64) { s.fingerprints[prunedRevision{name, fingerprint}] = true },
+		WasPruned: func(id revtree.RevisionID) bool { return s.fingerprints[prunedRevision{name, id.Fingerprint()}] },
+	}
 }
 
 func parseChannels(text string) []string {
@@ -113,11 +124,12 @@ func (s *scenario) writeLeaf(command, node, name, parent, channels string) (err 
 	return err
 }
 
-func (s *scenario) toggleChannel(node, name, parent, channel, countText string) error {
+// writeAlternately writes a chain of revisions, whose last has channels[1].
+func (s *scenario) writeAlternately(node, name, parent string, channels [2]string, countText string) error {
 	count, err := strconv.Atoi(countText)
 	for ; count > 0 && err == nil; count-- {
 		child := name + strings.Repeat("'", count-1)
-		parent, err = child, s.writeLeaf("write", node, child, parent, []string{channel + ",urgent", channel}[count%2])
+		parent, err = child, s.writeLeaf("write", node, child, parent, channels[count%2])
 	}
 	return err
 }
@@ -126,8 +138,9 @@ func (s *scenario) mergeState(target, source string, sender Sender) error {
 	state, options := s.getNode(target)
 	transfer, isOld := requestTransfer(state, s.states[source]), strings.HasPrefix(target, "old-")
 	merge, err := BeginMerge(state, transfer, Link{
-		Sender: sender, IsOldDevice: strings.HasPrefix(source, "old-tablet"),
-		IsHub: strings.Contains(target, "hub"), IsSenderDepot: strings.Contains(source, "depot"),
+		Sender: sender, IsOldDevice: strings.HasPrefix(source, "old-tablet"), WasPruned: options.WasPruned,
+		IsOldServer: strings.HasPrefix(source, "old-") && !strings.Contains(source, "tablet"),
+		IsHub:       strings.Contains(target, "hub"), IsSenderDepot: strings.Contains(source, "depot"),
 		IsEarlierRelease: strings.HasPrefix(source, "old-"), IsLocalCreation: !s.hasPulled[target],
 	})
 	if err != nil && !isOld {
@@ -163,7 +176,9 @@ func (s *scenario) runCommand(fields []string) error {
 	case "write", "import", "foreign", "resolve":
 		return s.writeLeaf(command, fields[1], fields[2], fields[3], fields[4])
 	case "toggle":
-		return s.toggleChannel(fields[1], fields[2], fields[3], fields[4], fields[5])
+		return s.writeAlternately(fields[1], fields[2], fields[3], [2]string{fields[4] + ",urgent", fields[4]}, fields[5])
+	case "edit":
+		return s.writeAlternately(fields[1], fields[2], fields[3], [2]string{fields[4], fields[4]}, fields[5])
 	case "upgrade":
 		s.getNode(fields[2])
 		s.states[fields[2]], s.hasPulled[fields[2]] = s.states[fields[1]].Clone(), true
@@ -195,36 +210,6 @@ func TestScenarios(t *testing.T) {
 	t.Run("wide and pruned", func(t *testing.T) { runScenarios(t, "testdata/*.txt", wideAncestorCount, prunedRevsLimit) })
 }
 
-func TestCreationJoinedByAnOldDepot(t *testing.T) {
-	const path = "testdata/open/joined_creation.txt"
-	t.Run("narrow", func(t *testing.T) { runScenarios(t, path, 0, 0) })
-	t.Run("wide", func(t *testing.T) { runScenarios(t, path, wideAncestorCount, 0) })
-	t.Run("wide and pruned", func(t *testing.T) {
-		knownbug.ExpectFailure(t, 52, "expect hub a conflict: actual [c conflict]")
-		runScenarios(t, path, wideAncestorCount, prunedRevsLimit)
-	})
-}
-
-func TestOldServerReturnsADocumentDuringADeleteConflict(t *testing.T) {
-	knownbug.ExpectFailure(t, 67, "expect hub a delete-conflict: actual [b delete-conflict]")
-	runScenarios(t, "testdata/open/old_server_return.txt", 0, 0)
-}
-
-func TestOldTabletReturnsADocumentBesideAnEdit(t *testing.T) {
-	knownbug.ExpectFailure(t, 68, "expect hub a conflict: actual [b conflict]")
-	runScenarios(t, "testdata/open/old_tablet_return.txt", 0, 0)
-}
-
-func TestOldTabletReturnsADocumentThroughAForeignDepot(t *testing.T) {
-	knownbug.ExpectFailure(t, 68, "expect hub a conflict: actual [b conflict]")
-	runScenarios(t, "testdata/open/old_roaming_return.txt", 0, 0)
-}
-
-func TestOldTabletsMoveYieldsToAHubsThatItHasPulled(t *testing.T) {
-	knownbug.ExpectFailure(t, 68, "expect hub b conflict: actual [c conflict]")
-	runScenarios(t, "testdata/open/old_tablet_concurrent_move.txt", 0, 0)
-}
-
 func runScenarios(t *testing.T, pattern string, ancestorCount, revsLimit int) {
 	paths, err := filepath.Glob(pattern)
 	if len(paths) == 0 {
@@ -237,7 +222,7 @@ func runScenarios(t *testing.T, pattern string, ancestorCount, revsLimit int) {
 		var s *scenario
 		for index, line := range strings.Split(string(text), "\n") {
 			if s == nil || line == "" {
-				s = &scenario{ancestorCount, revsLimit, map[string]*revtree.State{}, map[string]bool{}, map[string]revtree.WriterID{}, map[string][]revtree.RevisionID{}}
+				s = &scenario{ancestorCount, revsLimit, map[string]*revtree.State{}, map[string]bool{}, map[string]revtree.WriterID{}, map[string][]revtree.RevisionID{}, map[prunedRevision]bool{}}
 			}
 			if line == "" || line[0] == '#' {
 				continue

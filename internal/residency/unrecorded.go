@@ -1,6 +1,7 @@
 package residency
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/portmere/coppice/internal/revtree"
@@ -9,7 +10,13 @@ import (
 // Releases up to 0.2.0 change channels without writing the register. This file finds such a move, and records it as a tablet's.
 
 // listUnrecordedChannels returns the channels of a move that one side of the merge has not recorded, and that must hold.
-func (m *Merge) listUnrecordedChannels(state *revtree.State, isOldDevice bool) []string {
+func (m *Merge) listUnrecordedChannels(state *revtree.State, link Link) []string {
+	isOldDevice := link.IsOldDevice
+	if !m.isUpstream && (isOldDevice || link.IsOldServer) && m.stored.isSameMove(&m.received) && m.received.Number <= m.stored.Number {
+		if moved := m.listHoldersChannels(state); len(moved) > 0 {
+			return moved
+		}
+	}
 	switch {
 	case !m.isRelated:
 		return nil
@@ -25,6 +32,49 @@ func (m *Merge) listUnrecordedChannels(state *revtree.State, isOldDevice bool) [
 	default:
 		return nil
 	}
+}
+
+// listHoldersChannels returns the channels of the sender's new leaves that have left the assigned channels after they
+// were assigned. Only a holder of the assigning revision, or of a later one, can have written such a leaf.
+func (m *Merge) listHoldersChannels(state *revtree.State) (moved []string) {
+	if m.stored.Number == 0 || m.liveLeafCount == 0 {
+		return nil
+	}
+	var assignedLeaves []revtree.RevisionID
+	for _, leaf := range m.relatedLeaves {
+		if leaf.Deleted || containsAll(m.currentChannels, leaf.Channels) || state.Contains(leaf.ID) {
+			continue
+		}
+		if assignedLeaves == nil {
+			assignedLeaves = slices.Collect(maps.Keys(m.findAssignedLeaves(state)))
+		}
+		path := m.transfer.GetPath(leaf.ID)
+		index := slices.IndexFunc(path, state.Contains)
+		if index < 0 || len(assignedLeaves) == 0 {
+			continue
+		}
+		fork := path[index]
+		isAssigned := state.Leaf(fork) != nil || state.FindAssigningGeneration(fork, m.stored.rank) > 0
+		// A former holder may have moved its own branch to the same channels, so every assigned leaf must descend from the fork.
+		if isAssigned && !slices.ContainsFunc(assignedLeaves, func(id revtree.RevisionID) bool { return !slices.Contains(state.Path(id), fork) }) {
+			moved = revtree.UnionChannels(moved, leaf.Channels)
+		}
+	}
+	return moved
+}
+
+// relaysHoldersMove reports whether the sender has recorded a tablet's move, which that tablet could not attest, as the next one.
+func (m *Merge) relaysHoldersMove(state *revtree.State) bool {
+	return m.received.Number == (m.stored.Number|1)+1 && m.received.sharesServerMove(&m.stored) && m.received.hasSeen(&m.stored) &&
+		len(m.received.Channels) > 0 && slices.Equal(m.listHoldersChannels(state), m.received.Channels)
+}
+
+// precedesServerMove reports whether leaf of the sender forks before the revision with which a server has assigned the current channels.
+func (m *Merge) precedesServerMove(state *revtree.State, leaf *revtree.Leaf) bool {
+	generation := state.FindSharedGeneration(m.transfer.GetPath(leaf.ID))
+	return m.stored.rank%serverIncrement == 0 && generation > 0 && slices.ContainsFunc(state.Leaves()[:m.liveLeafCount], func(stored *revtree.Leaf) bool {
+		return generation < state.FindAssigningGeneration(stored.ID, m.stored.rank)
+	})
 }
 
 // hasUnsentMove reports whether the only live leaf has left the assigned channels, and the sender has neither that leaf nor a later move.
@@ -77,7 +127,8 @@ func (m *Merge) listMovedLeafChannels(state *revtree.State, isOldDevice bool) (m
 	for _, leaf := range m.relatedLeaves {
 		hasRemovedChannel := mayRemoveChannel && len(leaf.Channels) < len(m.currentChannels) && containsAll(m.currentChannels, leaf.Channels) &&
 			!m.stored.versionVector.CoversAny(leaf.Dots)
-		if !leaf.Deleted && (hasRemovedChannel || slices.ContainsFunc(revtree.SubtractChannels(leaf.Channels, m.history), m.isUnrecorded)) {
+		if !leaf.Deleted && (hasRemovedChannel || slices.ContainsFunc(revtree.SubtractChannels(leaf.Channels, m.history), m.isUnrecorded)) &&
+			!m.precedesServerMove(state, leaf) {
 			moved = revtree.UnionChannels(moved, leaf.Channels)
 		}
 	}

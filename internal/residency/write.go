@@ -113,6 +113,7 @@ func (w *Write) Finish(state *revtree.State, id revtree.RevisionID) {
 	default:
 		w.reassign(state, leaf.Channels, w.getMoveKind())
 	}
+	w.recordAssigningRevision(state, leaf)
 	w.finishUnroutedDeletion(state)
 	markUnassignedChannels(state, w.listNewChannels(state))
 }
@@ -130,7 +131,18 @@ func (w *Write) FinishResolution(state *revtree.State, id revtree.RevisionID) {
 	} else {
 		w.reassign(state, leaf.Channels, w.getMoveKind())
 	}
+	w.recordAssigningRevision(state, state.Leaf(id))
 	w.finishUnroutedDeletion(state)
+}
+
+// recordAssigningRevision lets a later merge tell an old node's move from a stale leaf.
+func (w *Write) recordAssigningRevision(state *revtree.State, leaf *revtree.Leaf) {
+	if leaf.Deleted || w.parent.ID.IsZero() || slices.Equal(leaf.Channels, w.parent.Channels) {
+		return
+	}
+	if assigned := readRegister(state.VersionVector(), state.ChannelHistory()); w.author.IsReader && slices.Equal(leaf.Channels, assigned.Channels) && assigned.rank > 0 {
+		state.RecordAssigningRevision(leaf.ID, assigned.rank)
+	}
 }
 
 // routeNewBranch handles a revision from a stock peer, which does not tell whether its branch has

@@ -67,10 +67,25 @@ func (s *State) RelatedLeaves(t *Transfer) iter.Seq[*Leaf] {
 	}
 }
 
+// GetPath returns the leaf id and the ancestors that t carries, newest first. It returns nil if t does not carry that leaf.
+func (t *Transfer) GetPath(id RevisionID) []RevisionID {
+	if b := t.findBranch(id); b != nil {
+		return b.getPath().appendAncestorIDs([]RevisionID{id})
+	}
+	return nil
+}
+
+func (t *Transfer) findBranch(id RevisionID) *branch {
+	if index, found := slices.BinarySearchFunc(t.branches, id, func(b branch, id RevisionID) int { return id.Compare(b.ID) }); found {
+		return &t.branches[index]
+	}
+	return nil
+}
+
 // FindRoot returns the oldest ancestor of the leaf id, of s or of t, that the paths of both retain.
 func (s *State) FindRoot(t *Transfer, id RevisionID) RevisionID {
-	if index, found := slices.BinarySearchFunc(t.branches, id, func(b branch, id RevisionID) int { return id.Compare(b.ID) }); found {
-		id = t.branches[index].getPath().getRoot()
+	if b := t.findBranch(id); b != nil {
+		id = b.getPath().getRoot()
 	}
 	if holder := s.findHolder(id); holder != nil {
 		return holder.getPath().getRoot()

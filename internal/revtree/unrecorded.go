@@ -90,3 +90,30 @@ func (s *State) HasUnrecordedMove() bool {
 func (t *Transfer) HasUnrecordedMove() bool {
 	return len(t.VersionVector().listUnrecordedChannels(t.channelHistory, t.Assignment().Number)) > 0 && t.buildSenderState().HasUnrecordedMove()
 }
+
+// entryAssigningRevision holds the generation of the latest revision that a write has assigned channels with, followed
+// by assigningHashBits of a hash of its id and the rank of that assignment.
+const (
+	entryAssigningRevision = auxiliaryPrefix + "assigning"
+	assigningHashBits      = 12
+)
+
+func encodeAssigningRevision(id RevisionID, rank uint64) uint64 {
+	return id.generation<<assigningHashBits | hashDot(Dot{Counter: rank}, id.Fingerprint())%(1<<assigningHashBits)
+}
+
+// RecordAssigningRevision records that the revision id has the channels of the assignment with rank, and its parent has not.
+func (s *State) RecordAssigningRevision(id RevisionID, rank uint64) {
+	if id.generation < MaxAssignmentNumber>>assigningHashBits {
+		s.raiseReservedNumber(entryAssigningRevision, encodeAssigningRevision(id, rank))
+	}
+}
+
+// FindAssigningGeneration returns the generation of the assigning revision of rank if it is id or a retained ancestor, and otherwise 0.
+func (s *State) FindAssigningGeneration(id RevisionID, rank uint64) uint64 {
+	recorded := s.versionVector.getReservedNumber(entryAssigningRevision)
+	if recorded == 0 || !slices.ContainsFunc(s.Path(id), func(id RevisionID) bool { return encodeAssigningRevision(id, rank) == recorded }) {
+		return 0
+	}
+	return recorded >> assigningHashBits
+}

@@ -123,10 +123,14 @@ func (h *Handle) checkConfirmedHistory(c *change) error {
 	return h.checkWriteRules(channelHistory{c.id, true, c.encodeConfirmedHistory()}, nil)
 }
 
-// checkConfirmations refuses a transfer that confirms a channel of c without its write grant.
+// checkConfirmations refuses a transfer that confirms a channel of c without its write grant, or an attestation of
+// a later assignment by a signer with that grant. Each confirmation comes with an assignment.
 func (h *Handle) checkConfirmations(c *change, transfer *revtree.Transfer) error {
 	for _, channel := range transfer.ListConfirmedChannels(c.state.ListUnconfirmedChannels()) {
-		if !h.write.Contains([]byte(channel)) {
+		isAttested := h.findAttestations != nil && slices.ContainsFunc(h.findAttestations(c.id), func(a Attestation) bool {
+			return a.AssignmentNumber > c.state.Assignment().Number && slices.Contains(a.History, channel) && h.database.WithAccess(a.Signer).write.Contains([]byte(channel))
+		})
+		if !isAttested && !h.write.Contains([]byte(channel)) {
 			return fmt.Errorf("%w: no write grant for channel %q", ErrForbidden, channel)
 		}
 	}

@@ -212,3 +212,43 @@ func TestServersMoveOfAMigratedTombstoneHoldsAgainstALaterFork(t *testing.T) {
 	require.NoError(t, uploadEdit(t, hub.db.WithAccess(buildAccess("current")), newStockEdit(t, []string{"current"}, "3-c", "2-b", "1-a"), false))
 	hub.requireCurrentChannels("a", "third")
 }
+
+func TestSecondHubTakesAnAdoptedChannelForNoMove(t *testing.T) {
+	runWriteAndMerge(t, func(t *testing.T, hub *fixture, isMerged bool) {
+		second := newServerFixture(t, ProfileServer)
+		hub.addBranch("a", []string{"current"}, "2-m", "1-a")
+		hub.deleteWinner("a")
+		require.NoError(t, copyDocument(t, hub.Handle, second.Handle, "a", true).Err)
+		require.NoError(t, uploadEdit(t, hub.db.WithAccess(buildAccess("former")), newStockEdit(t, nil, "2-z", "1-a"), isMerged))
+		require.NoError(t, copyDocument(t, hub.Handle, second.Handle, "a", true).Err)
+		hub.requireCurrentChannels("a", "current")
+		second.requireCurrentChannels("a", "current")
+	})
+}
+
+func TestAttestationProvesTheConfirmationOfAChannel(t *testing.T) {
+	both := []string{"crew", "office"}
+	for name, confirm := range map[string]func(hub *fixture){
+		"move": func(hub *fixture) { hub.put("a", "moved", "crew", "office", "urgent") },
+		"adoption": func(hub *fixture) {
+			require.NoError(t, uploadEdit(t, hub.db.WithAccess(buildAccess("office")), newStockEdit(t, both, "1-a"), false))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			lost, survivor := newServerFixture(t, ProfileServer), newServerFixture(t, ProfileServer)
+			lost.apply(newStockEdit(t, nil, "2-t", "1-a"))
+			require.NoError(t, uploadEdit(t, lost.db.WithAccess(buildAccess("crew")), newStockEdit(t, both, "2-b", "1-a"), false))
+			require.NoError(t, copyDocument(t, lost.Handle, survivor.Handle, "a", true).Err)
+			attest := func() *Handle {
+				transfer := readTransfer(t, lost.db.WithAccess(buildAccess("crew")), TransferRequest{ID: "a"}, nil)
+				attestation := Attestation{Signer: lost.Access(), History: transfer.History, AssignmentNumber: transfer.AssignmentNumber}
+				return survivor.db.WithAccess(buildAccess("crew")).WithAttestations(func(string) []Attestation { return []Attestation{attestation} })
+			}
+			earlier := attest()
+			confirm(lost)
+			tablet := newSubscriber(t, lost, "crew")
+			require.ErrorIs(t, copyDocument(t, tablet.Handle, earlier, "a", false).Err, ErrForbidden)
+			require.NoError(t, copyDocument(t, tablet.Handle, attest(), "a", false).Err)
+		})
+	}
+}

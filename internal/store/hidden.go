@@ -1,6 +1,7 @@
 package store
 
 import (
+	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/layout"
 )
@@ -57,7 +58,7 @@ func (c *change) resolveParent(parent revtree.RevisionID) (*revtree.Leaf, error)
 func (c *change) addLeaf(parent revtree.RevisionID, leaf revtree.Leaf, options revtree.Options) (_ revtree.RevisionID, err error) {
 	switch {
 	case c.isHidden, c.state.LeafCount() == 0 && c.previous.IsEvicted():
-		leaf.ID = selectBranchID(c.state, leaf.ID)
+		leaf.ID = document.GenerateBranchID(leaf.ID)
 		_, err = c.state.AddPath(leaf, []revtree.RevisionID{leaf.ID}, options)
 	case parent.IsExhausted():
 		return c.state.RestartBranch(parent, leaf, options)

@@ -47,6 +47,15 @@ func TestCreationWithTheFirstContentOfARemovedDocumentIsStored(t *testing.T) {
 	}
 }
 
+func TestRepeatedCreationOverAHiddenDocumentIsAnotherBranch(t *testing.T) {
+	_, depot, _ := newDepotAfterRemoval(t, false)
+	// The hub may have superseded the first branch, and a hidden state does not learn of that.
+	edit := newEdit("a", noParent, "again", "crew")
+	if first, second := depot.apply(edit), depot.apply(edit); first == second {
+		t.Errorf("both creations have the revision %s", first)
+	}
+}
+
 func TestStockDevicesEditDoesNotReturnARemovedDocument(t *testing.T) {
 	for _, isDropped := range []bool{false, true} {
 		hub, depot, first := newDepotAfterRemoval(t, isDropped)

@@ -96,7 +96,7 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 	if h.omitsChannels {
 		h.omitUngrantedChannels(c, transfer)
 	}
-	routing, err := h.beginMerge(c, transfer, batch)
+	routing, err := h.beginMerge(t, c, transfer, batch)
 	if err != nil {
 		return err
 	}
@@ -132,6 +132,7 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 	}
 	if merged.Changed {
 		routing.Finish(c.state)
+		h.withholdUnconfirmedChannels(c, &routing, batch.FromUpstream || batch.FromDepot || h.isDepot())
 	}
 	if batch.FromUpstream && t.database.isDownstream() && c.state.AdoptChannelHistory(transfer) {
 		merged.Changed = true

@@ -124,24 +124,10 @@ func (h *Handle) checkForwardedState(c *change, transfer *revtree.Transfer, batc
 	return nil
 }
 
-// A routedMerge is a residency.Merge of a Handle into a change.
-type routedMerge struct {
-	merge     residency.Merge
-	handle    *Handle
-	change    *change
-	isRelayed bool
-}
-
-// Finish follows a merge that has changed state.
-func (m *routedMerge) Finish(state *revtree.State) {
-	m.merge.Finish(state)
-	m.handle.withholdUnconfirmedChannels(m.change, &m.merge, m.isRelayed)
-}
-
 // beginMerge returns an error that wraps ErrForbidden if transfer cannot be routed yet.
-func (h *Handle) beginMerge(c *change, transfer *revtree.Transfer, batch *MergeBatch) (routedMerge, error) {
+func (h *Handle) beginMerge(t *transaction, c *change, transfer *revtree.Transfer, batch *MergeBatch) (residency.Merge, error) {
 	if err := cmp.Or(h.checkForwardedState(c, transfer, batch), h.checkConfirmations(c, transfer)); err != nil {
-		return routedMerge{}, err
+		return residency.Merge{}, err
 	}
 	sender := residency.SenderForeignDevice
 	switch {
@@ -152,18 +138,19 @@ func (h *Handle) beginMerge(c *change, transfer *revtree.Transfer, batch *MergeB
 	case h.isReader(c) || h.isReassignmentAttested(c, transfer, func(signer *Handle) bool { return signer.isReader(c) }):
 		sender = residency.SenderReader
 	case h.awaitsVerification(c.id) && residency.MayReroute(c.state, transfer):
-		return routedMerge{}, fmt.Errorf("%w: the attestations of document %q are not verified yet", ErrForbidden, c.id)
+		return residency.Merge{}, fmt.Errorf("%w: the attestations of document %q are not verified yet", ErrForbidden, c.id)
 	case h.isDepot() || h.isReassignmentAttested(c, transfer, (*Handle).isDepot):
 		sender = residency.SenderForeignDepot
 	}
 	merge, err := residency.BeginMerge(c.state, transfer, residency.Link{
 		Sender: sender, IsOldDevice: batch.FromOldDevice, IsHub: !h.database.isDownstream(), IsSenderDepot: batch.FromDepot,
 		IsEarlierRelease: h.hasEarlierReleaseSender, IsLocalCreation: c.isLocalCreation(),
+		IsOldServer: batch.FromOldServer, WasPruned: func(id revtree.RevisionID) bool { return t.wasPruned(c, id) },
 	})
 	if err != nil {
-		return routedMerge{}, fmt.Errorf("%w: %w", ErrForbidden, err)
+		return residency.Merge{}, fmt.Errorf("%w: %w", ErrForbidden, err)
 	}
-	return routedMerge{merge, h, c, batch.FromUpstream || batch.FromDepot || h.isDepot()}, nil
+	return merge, nil
 }
 
 func (h *Handle) isDepot() bool { return h.access.Tier == TierDepot }

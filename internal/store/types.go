@@ -287,8 +287,8 @@ type MergeBatch struct {
 	FromUpstream bool
 	// LeavesAttachments, with FromUpstream, merges leaves without the content that the database lacks. A hub ignores it.
 	LeavesAttachments bool
-	// FromOldDevice is residency.Link.IsOldDevice.
-	FromOldDevice bool
+	// FromOldDevice and FromOldServer are residency.Link.IsOldDevice and IsOldServer.
+	FromOldDevice, FromOldServer bool
 	// FromDepot is residency.Link.IsSenderDepot.
 	FromDepot bool
 	// Unobtainable lists content for which an upstream or DownloadForClient has answered ErrAbsentInFleet. It gets a missing marker.

@@ -187,9 +187,13 @@ func (r *replica) isPushForbidden(access store.Access, client, hub *observation)
 		return true
 	}
 	leaves := client.listStoredLeaves()
-	// A server gives a channel only to a device's own tombstone.
+	// A server gives a channel only to a device's own tombstone, and only to one without content.
 	isRoutable := func(leaf *model.Revision) bool { return !leaf.Deleted || leaf.IsInChannels(access.Write) }
 	if !access.WriteAll && access.Tier != store.TierDevice && hub.leaves == nil && !slices.ContainsFunc(leaves, isRoutable) && !model.Intersects(client.history, access.Write) {
+		return true
+	}
+	hasContent := func(leaf *model.Revision) bool { return leaf.Body != "" && leaf.Body != "{}" }
+	if !access.WriteAll && hub.leaves == nil && !slices.ContainsFunc(leaves, isRoutable) && slices.ContainsFunc(leaves, hasContent) && !model.Intersects(client.history, access.Write) {
 		return true
 	}
 	// Nor does it take a current channel from a depot's tombstone.
