@@ -22,8 +22,6 @@ type authenticatingServer struct {
 	*auth.Authenticator
 	t       *testing.T
 	handler http.Handler
-	// catchUpTimeout bounds a catch-up under credentialReadDelay.
-	catchUpTimeout time.Duration
 }
 
 func (m *member) startAuthentication() authenticatingServer {
@@ -31,11 +29,7 @@ func (m *member) startAuthentication() authenticatingServer {
 	authenticator, err := auth.New(auth.Options{Store: m.Store(), Role: auth.Role(m.role)})
 	require.NoError(t, err)
 	t.Cleanup(authenticator.Close)
-	catchUpTimeout := 3 * time.Minute
-	if m.fleet.credentialReadDelay.Load() > 0 && !m.fleet.tuning.DisabledCapabilities.Has(protocol.CapabilitySendTimes) {
-		catchUpTimeout = 4 * time.Minute // The delay is per read, so a SendTime of 20 bytes costs as much as a page.
-	}
-	return authenticatingServer{authenticator, t, httpapi.New(httpapi.Options{Node: m.Node, Authenticator: authenticator}), catchUpTimeout}
+	return authenticatingServer{authenticator, t, httpapi.New(httpapi.Options{Node: m.Node, Authenticator: authenticator})}
 }
 
 func (s authenticatingServer) issueToken(name string, role auth.Role) string {
@@ -72,7 +66,7 @@ func (s authenticatingServer) requireRefusals(token string, duration time.Durati
 
 func (s authenticatingServer) requireRefusalsUntilCaughtUp(token string) {
 	s.t.Helper()
-	if status := s.requireRefusals(token, s.catchUpTimeout); status != http.StatusUnauthorized {
+	if status := s.requireRefusals(token, 3*time.Minute); status != http.StatusUnauthorized {
 		s.t.Fatalf("status %d after the catch-up, expected 401", status)
 	}
 }

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/replicate/transport"
 	"github.com/portmere/coppice/internal/revtree"
@@ -133,7 +135,7 @@ func (f *fleet) dial(_ context.Context, serverURL, database, token string) (net.
 		client = delayedConn{client, delay}
 	}
 	if delay := time.Duration(f.credentialReadDelay.Load()); delay > 0 && database == auth.DatabaseName {
-		client = delayedConn{client, delay}
+		client = &sendTimeExemptConn{delayedConn: delayedConn{client, delay}}
 	}
 	if f.wrapConnection != nil {
 		client = f.wrapConnection(client)
@@ -149,6 +151,25 @@ type delayedConn struct {
 func (c delayedConn) Read(b []byte) (int, error) {
 	time.Sleep(c.readDelay)
 	return c.Conn.Read(b[:min(len(b), 512)])
+}
+
+// A sendTimeExemptConn delays every frame but a SendTime, whose 20 bytes would take as long as a page of offers.
+type sendTimeExemptConn struct {
+	delayedConn
+	undelayedReadCount int
+}
+
+func (c *sendTimeExemptConn) Read(b []byte) (int, error) {
+	conn := c.delayedConn
+	if c.undelayedReadCount > 0 {
+		c.undelayedReadCount, conn.readDelay = c.undelayedReadCount-1, 0
+	}
+	n, err := conn.Read(b)
+	sendTime, _ := new(protocol.Framer).AppendFrame(nil, new(protocol.SendTime), false)
+	if _, headerErr := protocol.ReadHeader(bytes.NewReader(b[:n])); headerErr == nil && b[0] == sendTime[0] {
+		c.undelayedReadCount = 2 // the payload, and the next header in place of this one
+	}
+	return n, err
 }
 
 type limitedConn struct {

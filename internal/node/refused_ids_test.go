@@ -7,11 +7,16 @@ import (
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/bubbletest"
 	"github.com/portmere/coppice/test/require"
 )
 
 func TestRefusedIDsOfOneDeviceTakeBoundedMemory(t *testing.T) {
-	const maxBytes, refusalCount = 4 << 20, 2400
+	const maxBytes = 4 << 20
+	refusalCount := 16<<20/document.MaxIDBytes + 1
+	if bubbletest.IsRaceBuild {
+		refusalCount = 2400 // CI also runs this package without the race detector.
+	}
 	for name, budgetBytes := range map[string]int64{"steady link": 0, "short connections": 100_000} {
 		t.Run(name, func(t *testing.T) {
 			runResumeTest(t, func(f *resumeFixture) {

@@ -93,3 +93,19 @@ func TestSalvagedLeafSupersedesAnAncestorThatItHasPruned(t *testing.T) {
 	descendant := f.extendTwice(tablet, f.kept, 2)
 	f.requireMergedLeaves(f.salvageState(tablet), f.hub, descendant, f.lost)
 }
+
+// A rebuild joins the readable parts with an earlier state of the document.
+func TestSalvageDiscardsALeafWhoseDescendantHasPrunedIt(t *testing.T) {
+	knownbug.ExpectFailure(t, 6, "the salvaged state has 2 leaves")
+	var state State
+	var assembler Assembler
+	for _, generation := range []uint64{2, 5} {
+		addTestPath(t, &state, newTestPath("trunk", generation, 1, 1), Options{Writer: 1, RevsLimit: 1})
+		if assembler.AddState(&state); state.LeafCount() != 1 {
+			t.Fatalf("leaves = %v, expected one", listLeafIDs(&state))
+		}
+	}
+	if salvaged := assembler.BuildSalvagedState(Salvage{Writer: 2}); salvaged.LeafCount() != 1 {
+		t.Errorf("the salvaged state has %d leaves, expected 1", salvaged.LeafCount())
+	}
+}

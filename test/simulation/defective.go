@@ -39,15 +39,24 @@ func (p *process) receiveDefectiveState(random *rand.Rand) {
 	}
 	device := handle.Database().WithAccess(store.Access{Name: "defective", ReadAll: true, WriteAll: true, Tier: store.TierDevice})
 	transfer := encodeDefectiveTransfer(d, leaf, generateWrongEntries(d, leaf, versionVector, random))
+	couldForward := mayForwardDocument(handle, d.ID)
 	results, err := device.Merge(store.MergeBatch{Documents: []store.Incoming{{ID: d.ID, Transfer: transfer}}})
 	// Each defective leaf is another creation, which a node does not join with a document that it forwards.
-	if err == nil && p.role != node.RoleHub && errors.Is(results[0].Err, store.ErrForbidden) && strings.Contains(results[0].Err.Error(), "holds another document") {
+	if err == nil && p.role != node.RoleHub && errors.Is(results[0].Err, store.ErrForbidden) && strings.Contains(results[0].Err.Error(), "holds another document") &&
+		(couldForward || mayForwardDocument(handle, d.ID)) {
 		return
 	}
 	if p.checkError("Merge", err) && p.checkError("merge into "+d.ID, results[0].Err) {
 		p.logEvent("%s: merged the defective leaf %s", d.ID, leaf.ID)
 		p.observeDocument(d)
 	}
+}
+
+// mayForwardDocument is false if the node has no subscription, or shows a state of id that was once in it.
+func mayForwardDocument(handle *store.Handle, id string) bool {
+	subscription := handle.Database().Subscription()
+	o, _, err := readState(handle, id)
+	return subscription != nil && (err != nil || !model.Intersects(o.history, subscription))
 }
 
 // addDefectiveLeaf enters a new root into the edit graph, or another body of the previous one.

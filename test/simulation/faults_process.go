@@ -20,6 +20,8 @@ import (
 type snapshot struct {
 	image  *vfs.MemFS
 	backup []byte
+	// backupTime is when the backup began.
+	backupTime time.Time
 	// shown is what the disk had shown before the snapshot began.
 	shown []model.Frontier
 	// hasCorrectableDamage is the replica's flag when image was captured. A backup has no alarm.
@@ -176,7 +178,7 @@ func (p *process) takeSnapshot(*rand.Rand) {
 }
 
 func (p *process) takeBackup(random *rand.Rand) {
-	shown, s := p.getShown(), p.node.Store()
+	shown, s, backupTime := p.getShown(), p.node.Store(), time.Now()
 	var backup bytes.Buffer
 	var err error
 	if s.Bucket() != nil && generatePercent(random, 70) {
@@ -185,7 +187,7 @@ func (p *process) takeBackup(random *rand.Rand) {
 		err = s.Backup(p.lifetime, &backup)
 	}
 	if p.checkError("Backup", err) {
-		p.addSnapshot(snapshot{backup: backup.Bytes(), shown: shown})
+		p.addSnapshot(snapshot{backup: backup.Bytes(), backupTime: backupTime, shown: shown})
 	}
 }
 
@@ -212,7 +214,11 @@ func (p *process) replaceDisk(cause string, replacement snapshot, random *rand.R
 		image := vfs.NewCrashableMem()
 		p.hasCorrectableDamage.Store(replacement.hasCorrectableDamage)
 		isOnlyHub, isEmpty := p.role == node.RoleHub && p.fleet.configuration.HubCount == 1, replacement.image == nil && replacement.backup == nil
-		p.hasExpiredState.Store(isOnlyHub && !isEmpty && time.Since(p.fleet.startTime) > store.OwnEditRetention)
+		stateTime := p.fleet.startTime // An image may hold the alarm of an earlier restore.
+		if replacement.backup != nil {
+			stateTime = replacement.backupTime
+		}
+		p.hasExpiredState.Store(isOnlyHub && !isEmpty && time.Since(stateTime) > store.OwnEditRetention)
 		if replacement.image != nil {
 			image = replacement.image.CrashClone(vfs.CrashCloneCfg{})
 		} else if replacement.backup != nil {
