@@ -35,7 +35,7 @@ func TestRefusedIDsOfOneDeviceTakeBoundedMemory(t *testing.T) {
 				f.grants["token"] = store.Access{Name: "tablet", Tier: store.TierDevice, Read: crewChannels, WriteAll: true}
 				f.link.Store(nil)
 				f.tablet.sync()
-				f.hub.requireDocumentCount(refusalCount + 2)
+				f.hub.requireDocumentCount(uint64(refusalCount + 2))
 				f.tablet.requireBacklog(0, 0)
 			})
 		})
