@@ -27,8 +27,12 @@ type signingKey struct {
 
 func newSigningKey(seed []byte) signingKey {
 	privateKey := ed25519.NewKeyFromSeed(seed)
-	digest := sha256.Sum256(privateKey[ed25519.SeedSize:])
-	return signingKey{id: hex.EncodeToString(digest[:8]), privateKey: privateKey}
+	return signingKey{id: computeKeyID(privateKey[ed25519.SeedSize:]), privateKey: privateKey}
+}
+
+func computeKeyID(publicKey []byte) string {
+	digest := sha256.Sum256(publicKey)
+	return hex.EncodeToString(digest[:8])
 }
 
 func generateSecret() []byte {
@@ -57,11 +61,13 @@ func (a *Authenticator) prepareSigningKeys() error {
 		}
 	}
 	var batch recordBatch
-	for _, key := range keys {
+	for index, key := range keys {
 		if _, ok := a.replica.getKey(key.id); !ok {
-			addUpdate(&batch, versioned[keyRecord]{id: keyPrefix + key.id}, keyRecord{
-				PublicKey: key.privateKey[ed25519.SeedSize:], Issuer: a.options.NodeName, CreatedAt: getCurrentSecond(),
-			})
+			record := keyRecord{PublicKey: key.privateKey[ed25519.SeedSize:], Issuer: a.options.NodeName, CreatedAt: getCurrentSecond()}
+			if index > 0 {
+				record.Endorsement = keys[index-1].endorseKey(record)
+			}
+			addUpdate(&batch, versioned[keyRecord]{id: keyPrefix + key.id}, record)
 		}
 	}
 	if err := a.replica.commit(&batch); err != nil {

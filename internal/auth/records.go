@@ -42,6 +42,8 @@ type keyRecord struct {
 	CreatedAt time.Time `json:"created_at"`
 	RetiredAt time.Time `json:"retired_at,omitzero"`
 	Revoked   bool      `json:"revoked,omitzero"`
+	// Endorsement is absent from the first key of a disk. A hub of version 0.3.0 or earlier drops it.
+	Endorsement KeyEndorsement `json:"endorsement,omitzero"`
 }
 
 func (r keyRecord) mergeConflict(loser keyRecord) keyRecord {

@@ -26,12 +26,16 @@ type SignedRevocationDigest struct {
 	Digest []byte `json:"digest"`
 	// LossTime is the result of FindUnreportedLoss.
 	LossTime int64 `json:"loss_ms,omitzero"`
+	// KeyIDs lists the newest keys. A hub that omits it accepts no SignedRevocationPage.Keys.
+	KeyIDs []string `json:"key_ids,omitempty"`
 }
 
 // SignedRevocationPage is the body of POST SignedRevocationsPath.
 type SignedRevocationPage struct {
 	SignedRevocations []SignedRevocation `json:"withdrawals"`
 	IsLast            bool               `json:"last"`
+	// Keys precedes all signed revocations.
+	Keys []EndorsedKey `json:"keys,omitempty"`
 
 	// The remaining fields answer a LossTime. Users follows all signed revocations.
 	Users []UserVersion `json:"users,omitempty"`
@@ -50,12 +54,13 @@ type SignedRevocationReply struct {
 // GetSignedRevocationDigest summarizes the signed revocations that this node holds.
 func (a *Authenticator) GetSignedRevocationDigest() (SignedRevocationDigest, error) {
 	err := a.replica.refresh()
-	return SignedRevocationDigest{Digest: a.replica.signedRevocations.getDigest()}, err
+	keyIDs := a.replica.listKeyIDs()
+	return SignedRevocationDigest{Digest: a.replica.signedRevocations.getDigest(), KeyIDs: keyIDs[max(0, len(keyIDs)-maxListedKeyIDs):]}, err
 }
 
 // AcceptSignedRevocations durably applies those of page that a hub has signed or that precede a loss of keys, and logs the others.
 func (a *Authenticator) AcceptSignedRevocations(sender *Principal, page SignedRevocationPage) error {
-	if count := max(len(page.SignedRevocations), len(page.Users), len(page.GrantDigests)); count > maxPageSignedRevocations {
+	if count := max(len(page.SignedRevocations), len(page.Keys), len(page.Users), len(page.GrantDigests)); count > maxPageSignedRevocations {
 		return fmt.Errorf("%w: a list of the page has %d elements, expected at most %d", ErrInvalidRequest, count, maxPageSignedRevocations)
 	}
 	unlock, err := a.beginManagement()
@@ -65,6 +70,9 @@ func (a *Authenticator) AcceptSignedRevocations(sender *Principal, page SignedRe
 	defer unlock()
 	lossTime, err := a.findUnreportedLoss(sender.Name)
 	if err != nil {
+		return err
+	}
+	if err := a.acceptEndorsedKeys(sender.Name, page.Keys); err != nil {
 		return err
 	}
 	var accepted []SignedRevocation
@@ -126,7 +134,7 @@ func (a *Authenticator) HasUnreportedDepot() (bool, error) {
 	return false, err
 }
 
-// ReturnSignedRevocations sends the hub at serverURL the signed revocations that it may lack. header holds the
+// ReturnSignedRevocations sends the hub at serverURL the keys and signed revocations that it may lack. header holds the
 // credential, unless serverURL does.
 func (a *Authenticator) ReturnSignedRevocations(ctx context.Context, client *http.Client, serverURL string, header http.Header) error {
 	var hub SignedRevocationDigest
@@ -142,6 +150,13 @@ func (a *Authenticator) ReturnSignedRevocations(ctx context.Context, client *htt
 			err = callServer(ctx, client, http.MethodPost, serverURL, SignedRevocationsPath, header, body, &reply)
 		}
 		return reply, err
+	}
+	if len(hub.KeyIDs) > 0 {
+		for keys := range slices.Chunk(a.replica.listEndorsedKeys(hub.KeyIDs), maxPageSignedRevocations) {
+			if _, err := sendPage(SignedRevocationPage{Keys: keys}); err != nil {
+				return err
+			}
+		}
 	}
 	for remaining := a.replica.signedRevocations.listDifferent(hub.Digest); ; {
 		count := min(len(remaining), maxPageSignedRevocations)

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"slices"
@@ -39,21 +40,28 @@ func (l *link) listAlternativeTokens(token string) []string {
 	if owner := l.getTokenOwner(); owner != nil {
 		_, _ = owner.database.DecodeMetadata(earlierTokensKey, &earlier) // The server's refusal is then reported.
 	}
-	candidates := slices.Compact(slices.Concat([]string{l.getLatestToken()}, earlier, []string{l.settings.Token}))
+	candidates := slices.Compact(slices.Concat([]string{l.getLatestToken()}, earlier, []string{l.settings.Token}, l.node.options.EarlierTokens))
 	return slices.DeleteFunc(candidates, func(other string) bool { return !auth.IsAlternativeOf(other, token) })
 }
 
-// connectWithAnyToken connects with getToken, and tries the alternatives if the server refuses it for its key or as an earlier one.
+// isTokenUndecided tells that the server catches up on credentials, and so does not say whether it lacks the token's key.
+// Its catch-up may wait for a session of authDatabase. Other links follow the token that such a session finds.
+func (l *link) isTokenUndecided(failure error) bool {
+	response, isResponse := errors.AsType[*remote.StatusError](failure)
+	return isResponse && response.Kind == "service_unavailable" && l.settings.Database == authDatabase
+}
+
+// connectWithAnyToken connects with getToken, and tries the alternatives if the server may refuse it for its key, or refuses it as an earlier one.
 func (l *link) connectWithAnyToken(ctx context.Context, serverURL string) (transport.Connection, error) {
 	token := l.getToken()
 	connection, err := l.node.connect(ctx, serverURL, l.settings.Database, token)
 	return transport.Connection{Close: connection.Close, Upgrade: func(ctx context.Context, earlyData transport.EarlyData) (net.Conn, error) {
 		conn, refusal := connection.Upgrade(ctx, earlyData)
-		if remote.GetStatusCode(refusal) != http.StatusUnauthorized {
+		if remote.GetStatusCode(refusal) != http.StatusUnauthorized && !l.isTokenUndecided(refusal) {
 			return conn, refusal
 		}
 		latest := l.getLatestToken()
-		if token == latest && !auth.IsKeyUnknown(refusal) {
+		if token == latest && !auth.IsKeyUnknown(refusal) && !l.isTokenUndecided(refusal) {
 			return nil, refusal
 		}
 		for _, alternative := range l.listAlternativeTokens(token) {
@@ -61,12 +69,15 @@ func (l *link) connectWithAnyToken(ctx context.Context, serverURL string) (trans
 			if err == nil {
 				conn, err = retry.Upgrade(ctx, earlyData)
 			}
-			if err == nil {
+			switch {
+			case err == nil:
 				if owner := l.getTokenOwner(); owner != nil {
 					owner.tokenFallback.Store(&tokenFallback{rejected: latest, accepted: alternative})
 				}
 				return conn, nil
-			} else if remote.GetStatusCode(err) != http.StatusUnauthorized {
+			case l.isTokenUndecided(err):
+				refusal = err
+			case remote.GetStatusCode(err) != http.StatusUnauthorized:
 				return nil, err // It may be valid, so the credential is not known to be rejected.
 			}
 		}

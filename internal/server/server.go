@@ -173,6 +173,7 @@ func BuildNodeOptions(settings config.Config, clientConfig *tls.Config, logger *
 		if err != nil {
 			return options, err
 		}
+		options.EarlierTokens = append(options.EarlierTokens, readEarlierTokens(link)...)
 		if len(link.Upstreams)+len(link.Peers) > 0 {
 			options.Links = append(options.Links, node.Link{
 				Database: link.Database, Upstreams: link.Upstreams, Peers: link.Peers, Channels: link.Channels, Token: token, Manual: link.Manual,

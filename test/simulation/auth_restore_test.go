@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -236,4 +237,50 @@ func TestHubWithAReplacedDiskAcceptsTheRevocationOfALostKey(t *testing.T) {
 		time.Sleep(quietTime)
 		hub.requireReply(t, f.fleetToken, "GET /orders", http.StatusUnauthorized, "was revoked")
 	})
+}
+
+func TestRestoredHubsReturnToEarlierTokensWhileTheyWaitForEachOther(t *testing.T) {
+	const lifetime = time.Hour
+	runAuthScenario(t, 2, func(t *testing.T, f *authFleet, _ *authServer) {
+		for _, hub := range f.hubs {
+			issued, err := hub.process.authenticator.Issue(auth.IssueRequest{Credentials: []auth.Credential{{Name: hub.name, Role: auth.RoleHub}}, Lifetime: lifetime, Replace: true})
+			require.NoError(t, err)
+			hub.link.Token = issued[0].Token
+			require.NoError(t, hub.process.node.SetLink(hub.link))
+			time.Sleep(quietTime)
+		}
+		for _, hub := range f.hubs {
+			hub.takeBackup()
+		}
+		restoreHubs := func() {
+			for _, hub := range f.hubs {
+				hub.replaceDisk(hub.backup)
+			}
+			for _, hub := range f.hubs {
+				hub.startProcess()
+			}
+			time.Sleep(quietTime)
+		}
+		restoreHubs() // generates keys that the backups lack
+		time.Sleep(lifetime * 2 / 5)
+		for _, hub := range f.hubs {
+			// As after a renewal that TOKEN_FILE.renewed has kept.
+			hub.earlierTokens, hub.link.Token = []string{hub.link.Token}, hub.readRenewedToken(t)
+		}
+		restoreHubs()
+		for _, hub := range f.hubs {
+			hub.requireReply(t, f.fleetToken, "GET /orders", http.StatusOK, "")
+		}
+	})
+}
+
+func (s *authServer) readRenewedToken(t *testing.T) string {
+	t.Helper()
+	database, err := s.process.node.Store().Database(databaseName)
+	require.NoError(t, err)
+	token, err := database.GetMetadata(store.RenewedTokenKey)
+	if err != nil || token == nil {
+		t.Fatalf("%s has no renewed token: %v", s.name, err)
+	}
+	return string(token)
 }

@@ -74,3 +74,22 @@ func TestServerWithARevokedTokenCreatesNoUserInTheFleet(t *testing.T) {
 		})
 	}
 }
+
+func TestHubOnAVolumeSnapshotGetsItsLaterKeysFromADepot(t *testing.T) {
+	runAuthScenario(t, 1, func(t *testing.T, f *authFleet, _ *authServer) {
+		hub := f.hubs[0]
+		snapshot := hub.process.disk.CaptureAfterPowerLoss(0)
+		for range 4 {
+			hub.requireReply(t, "", "POST /_keys", http.StatusCreated, "")
+		}
+		laterToken := f.requestToken(hub, "later", auth.RoleTablet, time.Hour).Token
+		hub.requireReply(t, "", "DELETE /_credentials/fleet", http.StatusOK, "")
+		time.Sleep(time.Second)
+		hub.losePower()
+		hub.image = snapshot
+		hub.startProcess()
+		time.Sleep(quietTime)
+		hub.requireReply(t, f.fleetToken, "GET /orders", http.StatusUnauthorized, "was revoked")
+		hub.requireReply(t, laterToken, "GET /orders", http.StatusOK, "")
+	})
+}

@@ -28,6 +28,9 @@ const adminPassword = "admin-password"
 
 // authServer is a hub or a depot behind the real HTTP API. Only the goroutine of the steps changes it.
 type authServer struct {
+	// earlierTokens is node.Options.EarlierTokens.
+	earlierTokens []string
+
 	fleet *authFleet
 	name  string
 	role  node.Role
@@ -84,6 +87,7 @@ func (s *authServer) startProcess() {
 	}
 	options := node.Options{
 		Name: cmp.Or(s.nodeName, s.name), Role: s.role, Tuning: f.configuration.Tuning, Store: s.buildStoreOptions(p.disk.FS()),
+		EarlierTokens: s.earlierTokens,
 		Transport: &http.Transport{DisableKeepAlives: true, DialTLSContext: func(dialContext context.Context, _, address string) (net.Conn, error) {
 			dialContext, cancel := notify.BindContext(dialContext, ctx)
 			defer cancel(nil)

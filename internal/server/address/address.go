@@ -7,6 +7,7 @@ package address
 import (
 	"errors"
 	"io/fs"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -19,6 +20,9 @@ const (
 	URLFileName = "server-url"
 	// lockFileName holds the URL too. It outlives the server and is overwritten in place, which needs no free space.
 	lockFileName = "server-lock"
+	// urlNamePrefix, followed by the escaped URL, names an empty file. It stands in for the content of a new
+	// lockFileName on a full disk, because it needs no data block.
+	urlNamePrefix = "server-at-"
 )
 
 // ErrNotRunning reports a data directory that no process serves.
@@ -48,14 +52,34 @@ func (p *Publisher) acquireLock(content []byte) error {
 	if err != nil {
 		return err
 	}
-	if _, err = file.Write(content); err == nil {
-		err = errors.Join(file.Truncate(int64(len(content))), lockExclusively(file))
+	if err = p.storeURL(file, content); err == nil {
+		err = lockExclusively(file)
 	}
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}
 	p.lockFile = file
 	return nil
+}
+
+// writeContent is replaced by tests.
+var writeContent = (*os.File).Write
+
+func (p *Publisher) storeURL(lockFile *os.File, content []byte) error {
+	names, err := listURLNames(p.Directory)
+	for _, name := range names {
+		err = errors.Join(err, os.Remove(filepath.Join(p.Directory, name)))
+	}
+	if _, writeError := writeContent(lockFile, content); writeError == nil {
+		return lockFile.Truncate(int64(len(content)))
+	} else if err != nil {
+		return errors.Join(writeError, err)
+	}
+	return errors.Join(lockFile.Truncate(0), os.WriteFile(filepath.Join(p.Directory, urlNamePrefix+url.QueryEscape(p.URL)), nil, 0o600))
+}
+
+func listURLNames(directory string) ([]string, error) {
+	return fs.Glob(os.DirFS(directory), urlNamePrefix+"*")
 }
 
 // Close withdraws the URL.
@@ -83,6 +107,9 @@ func Find(directory string) (string, error) {
 	}
 	if errors.Is(err, fs.ErrNotExist) || err == nil && !isRunning {
 		return "", ErrNotRunning
+	}
+	if names, _ := listURLNames(directory); err == nil && len(content) == 0 && len(names) == 1 {
+		return url.QueryUnescape(strings.TrimPrefix(names[0], urlNamePrefix))
 	}
 	return strings.TrimSpace(string(content)), err
 }

@@ -1,8 +1,10 @@
 package address
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/portmere/coppice/test/require"
@@ -29,4 +31,21 @@ func TestPublishingNeedsNoNewFile(t *testing.T) {
 	}
 	require.NoError(t, os.RemoveAll(urlPath))
 	require.NoError(t, publisher.Publish())
+}
+
+func TestFirstPublicationNeedsNoDataBlock(t *testing.T) {
+	directory, original := t.TempDir(), writeContent
+	t.Cleanup(func() { writeContent = original })
+	failWrite := func(*os.File, []byte) (int, error) { return 0, syscall.ENOSPC }
+	for index, write := range []func(*os.File, []byte) (int, error){failWrite, failWrite, original, failWrite} {
+		writeContent = write
+		publisher := &Publisher{Directory: directory, URL: fmt.Sprint("https://[::1]:", 1000+index)}
+		require.NoError(t, publisher.Publish())
+		if actual, err := Find(directory); err != nil || actual != publisher.URL {
+			t.Errorf("Find() = %q, %v, expected %q", actual, err, publisher.URL)
+		}
+		publisher.Close()
+		_, err := Find(directory)
+		require.ErrorIs(t, err, ErrNotRunning)
+	}
 }
