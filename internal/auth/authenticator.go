@@ -108,6 +108,9 @@ type Authenticator struct {
 	// attestationSigner holds signingKeys[0] once that is published.
 	attestationSigner atomic.Pointer[AttestationSigner]
 
+	// hasUndecidedAccess is set before IsWithdrawnAfter reads a record that may not have arrived.
+	hasUndecidedAccess atomic.Bool
+
 	bindingMutex sync.Mutex
 	bindings     map[*binding]struct{}
 
@@ -150,7 +153,10 @@ func New(options Options) (*Authenticator, error) {
 	}
 	var ctx context.Context
 	ctx, a.stop = context.WithCancel(context.Background())
-	a.replica = newReplica(options.Logger, a.cancelInvalidBindings)
+	a.replica = newReplica(options.Logger, func() {
+		a.cancelInvalidBindings()
+		a.reviewUndecidedAccess()
+	})
 	if options.Role == RoleTablet {
 		return a, nil
 	}

@@ -150,11 +150,12 @@ func (a *Authenticator) addEnrolment(batch *recordBatch, credential Credential, 
 	}
 	enrolledAt := max(time.Now().UnixMilli(), previous.revocation.value.EnrolledBefore)
 	var former []formerGrants
+	validSince := max(1, previous.revocation.value.EnrolledBefore)
 	if previous.isActive() {
 		if !replace {
 			return claims{}, fmt.Errorf("%w: %q already has a credential; replace or revoke it", ErrNameInUse, credential.Name)
 		}
-		enrolledAt = a.addRevocation(batch, previous, false)
+		enrolledAt, validSince = a.addRevocation(batch, previous, false), max(1, previous.credential.value.ValidSince)
 		if previous.enrolledAt == previous.credential.value.EnrolledAt {
 			former = previous.credential.value.listReplacedGrants(credential.Grants, enrolledAt)
 		}
@@ -168,7 +169,7 @@ func (a *Authenticator) addEnrolment(batch *recordBatch, credential Credential, 
 	}
 	addUpdate(batch, previous.credential, credentialRecord{
 		Role: credential.Role, Grants: credential.Grants, EnrolledAt: enrolledAt,
-		IssuerKeyID: a.signingKeys[0].id, FormerGrants: former,
+		IssuerKeyID: a.signingKeys[0].id, FormerGrants: former, ValidSince: validSince,
 	})
 	return claims{
 		RegisteredClaims: jwt.RegisteredClaims{Subject: credential.Name},

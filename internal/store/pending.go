@@ -25,9 +25,17 @@ const pendingNamespacePrefix = "\x00pending "
 // A WithdrawalCheck reports whether a credential or user has lost the access to database that it had at receivedAt.
 type WithdrawalCheck func(database string, access Access, receivedAt time.Time) (bool, error)
 
+// ErrAccessUndecided is the result of a WithdrawalCheck that awaits a record. The revision stays pending.
+var ErrAccessUndecided = errors.New("the record that follows a revocation has not arrived")
+
 // SetWithdrawalCheck enables pending revisions. Without a check, none is stored or applied.
 func (s *Store) SetWithdrawalCheck(check WithdrawalCheck) {
 	s.withdrawalCheck.Store(&check)
+	s.RequestPendingReview()
+}
+
+// RequestPendingReview must follow a change that may end an ErrAccessUndecided.
+func (s *Store) RequestPendingReview() {
 	for _, d := range s.getOpenDatabases() {
 		d.collector.requestMaintenance()
 	}
@@ -172,7 +180,9 @@ func (d *Database) reviewPendingDocument(id string) error {
 		if len(items) == 0 {
 			break
 		}
-		if err := d.applyPendingItems(items); err != nil {
+		if err := d.applyPendingItems(items); errors.Is(err, ErrAccessUndecided) {
+			break
+		} else if err != nil {
 			return err
 		}
 		pending.markReviewed(id, history)
@@ -180,7 +190,8 @@ func (d *Database) reviewPendingDocument(id string) error {
 	return nil
 }
 
-func (d *Database) applyPendingItems(items []pinnedItem) error {
+// applyPendingItems returns ErrAccessUndecided only after it has judged every other item.
+func (d *Database) applyPendingItems(items []pinnedItem) (undecided error) {
 	slices.SortFunc(items, func(a, b pinnedItem) int {
 		return cmp.Or(strings.Compare(a.key.Name, b.key.Name), strings.Compare(a.namespace, b.namespace))
 	})
@@ -198,6 +209,9 @@ func (d *Database) applyPendingItems(items []pinnedItem) error {
 		isRefused, err := d.applyPendingRevision(content, startSequence, func(name string) bool {
 			return refusedItems[pinnedItem{item.namespace, StagedKey{Group: item.key.Group, Name: name}}]
 		})
+		if errors.Is(err, ErrAccessUndecided) {
+			isRefused, undecided, err = true, err, nil
+		}
 		refusedItems[item] = isRefused
 		if err == nil && !isRefused {
 			err = staging.DeleteItems(item.key)
@@ -209,7 +223,7 @@ func (d *Database) applyPendingItems(items []pinnedItem) error {
 			return err
 		}
 	}
-	return nil
+	return undecided
 }
 
 // applyPendingRevision reports whether the revision is still refused. That of a withdrawn credential is discarded.

@@ -60,8 +60,10 @@ type Store struct {
 	objectCollectionSemaphore chan struct{}
 	// blobCollection is a read-write lock: backups take one unit each, and blob collection takes all.
 	blobCollection *semaphore.Weighted
-	// abandonedFiles is held shared for each file whose stalled fsync has not returned.
+	// abandonedFiles is held shared for each stalled operation on an attachment that has not returned.
 	abandonedFiles *semaphore.Weighted
+	// abandonedChangeCount counts those that may still change a file or directory.
+	abandonedChangeCount atomic.Int32
 	// snapshotCount counts the calls of readSnapshot, during which hasOrphanedBlobs defers removeOrphanedBlobs.
 	snapshotCount    atomic.Int32
 	hasOrphanedBlobs atomic.Bool
