@@ -153,10 +153,7 @@ func New(options Options) (*Authenticator, error) {
 	}
 	var ctx context.Context
 	ctx, a.stop = context.WithCancel(context.Background())
-	a.replica = newReplica(options.Logger, func() {
-		a.cancelInvalidBindings()
-		a.reviewUndecidedAccess()
-	})
+	a.replica = newReplica(options.Logger, a.cancelInvalidBindings, a.reviewUndecidedAccess)
 	if options.Role == RoleTablet {
 		return a, nil
 	}

@@ -27,6 +27,8 @@ type replica struct {
 	handle   atomic.Pointer[store.Handle]
 	logger   *slog.Logger
 	onChange func() // called after a refresh that applied a record
+	// onRead is called after a refresh that read any record, also a credential.
+	onRead func()
 
 	// refreshMutex is a channel because reads wait for fsync, for which a simulated clock must advance.
 	refreshMutex    chan struct{}
@@ -40,9 +42,9 @@ type replica struct {
 	signedRevocations signedRevocationSet
 }
 
-func newReplica(logger *slog.Logger, onChange func()) *replica {
+func newReplica(logger *slog.Logger, onChange, onRead func()) *replica {
 	return &replica{
-		logger: logger, onChange: onChange, refreshMutex: make(chan struct{}, 1),
+		logger: logger, onChange: onChange, onRead: onRead, refreshMutex: make(chan struct{}, 1),
 		signedRevocations: signedRevocationSet{byRecordID: map[string]SignedRevocation{}},
 		keys:              map[string]keyRecord{}, revokedBefore: map[string]int64{}, accounts: map[string]*account{},
 	}
@@ -174,6 +176,7 @@ func (r *replica) applyRecords(handle *store.Handle, ids []string) error {
 	if isChanged {
 		r.onChange()
 	}
+	r.onRead()
 	return nil
 }
 
