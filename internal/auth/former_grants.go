@@ -21,6 +21,8 @@ const (
 type formerGrants struct {
 	Grants     Grants `json:"grants"`
 	ReplacedAt int64  `json:"replaced_at_ms"`
+	// Digest replaces Grants in a token that has no room for them.
+	Digest string `json:"digest,omitzero"`
 }
 
 func (f formerGrants) hasExpired() bool {
@@ -29,21 +31,40 @@ func (f formerGrants) hasExpired() bool {
 
 // listReplacedGrants returns the former grants of the credential that replaces r at replacedAt, newest first.
 func (r credentialRecord) listReplacedGrants(next Grants, replacedAt int64) []formerGrants {
-	former := slices.DeleteFunc(append([]formerGrants{{r.Grants, replacedAt}}, r.FormerGrants...), func(f formerGrants) bool {
+	former := slices.DeleteFunc(append([]formerGrants{{Grants: r.Grants, ReplacedAt: replacedAt}}, r.FormerGrants...), func(f formerGrants) bool {
 		return f.hasExpired() || len(f.Grants) == 0 || reflect.DeepEqual(f.Grants, next)
 	})
 	return former[:min(len(former), maxFormerGrants)]
 }
 
-// limitFormerGrants returns the unexpired elements of former that fit into a token.
+// limitFormerGrants returns the unexpired elements of former, with a digest for the grants that do not fit into a token.
 func limitFormerGrants(former []formerGrants) (limited []formerGrants) {
 	remainingBytes := maxTokenFormerGrantBytes
 	for _, f := range former {
-		if size := len(f.Grants.encode()); size <= remainingBytes && !f.hasExpired() {
+		switch size := len(f.Grants.encode()); {
+		case f.hasExpired():
+		case f.Digest != "":
+			limited = append(limited, f)
+		case size <= remainingBytes:
 			limited, remainingBytes = append(limited, f), remainingBytes-size
+		default:
+			limited = append(limited, formerGrants{ReplacedAt: f.ReplacedAt, Digest: f.Grants.computeDigest()})
 		}
 	}
 	return limited
+}
+
+// resolveFormerGrants replaces each digest in former with the grants that r has or had, and omits the others.
+func (r credentialRecord) resolveFormerGrants(former []formerGrants) (resolved []formerGrants) {
+	known := append([]formerGrants{{Grants: r.Grants}}, r.FormerGrants...)
+	for _, f := range former {
+		if f.Digest == "" {
+			resolved = append(resolved, f)
+		} else if index := slices.IndexFunc(known, func(k formerGrants) bool { return k.Grants.computeDigest() == f.Digest }); index >= 0 {
+			resolved = append(resolved, formerGrants{Grants: known[index].Grants, ReplacedAt: f.ReplacedAt})
+		}
+	}
+	return resolved
 }
 
 // FormerAccess is what a replaced credential could do in one database.

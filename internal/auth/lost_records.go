@@ -59,7 +59,8 @@ func (a *Authenticator) writeMissingCredential(principal *Principal) error {
 	}
 	var batch recordBatch
 	addUpdate(&batch, previous.credential, credentialRecord{
-		Role: token.Role, Grants: principal.grants, EnrolledAt: token.EnrolledAt, IssuerKeyID: token.keyID, FormerGrants: token.FormerGrants,
+		Role: token.Role, Grants: principal.grants, EnrolledAt: token.EnrolledAt, IssuerKeyID: token.keyID,
+		FormerGrants: previous.credential.value.resolveFormerGrants(token.FormerGrants),
 	})
 	if previous.credential.exists() && previous.revocation.value.EnrolledBefore < token.EnrolledAt {
 		addUpdate(&batch, previous.revocation, revocationRecord{EnrolledBefore: token.EnrolledAt})

@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -70,5 +71,21 @@ func TestUserOfARestoredHubSupersedesALostRemoval(t *testing.T) {
 		deliverLossReport(t, depot, restored)
 		replicateRecords(t, restored, depot)
 		requireOnlyPassword(t, depot, newPassword, channels)
+	})
+}
+
+func TestRenamedHubSupersedesAVersionThatWasLostBeforeItsUpgrade(t *testing.T) {
+	knownbug.ExpectFailure(t, 142, "expected the channels")
+	synctest.Test(t, func(t *testing.T) {
+		channels := []string{"a", "b"}
+		hub := openAuthenticator(t, Options{NodeName: "hub-1"})
+		userChange{password: oldPassword, channels: channels[:1], isOlderHub: true}.applyTo(t, hub)
+		restored := copyNode(t, hub, RoleHub)
+		userChange{channels: channels, isOlderHub: true}.applyTo(t, hub)
+		depot := copyNode(t, hub, RoleDepot)
+		upgraded := openAuthenticator(t, Options{NodeName: "renamed", Store: restored.options.Store})
+		deliverLossReport(t, depot, upgraded)
+		replicateRecords(t, upgraded, depot)
+		requireOnlyPassword(t, depot, oldPassword, channels[:1])
 	})
 }

@@ -131,6 +131,7 @@ func (o *sessionObserver) observeHello(peer *protocol.Hello) error {
 	if l.signedRevocationTargets != nil && peer.Role == string(RoleHub) && peer.Capabilities.Has(protocol.CapabilityRecovery) {
 		l.requestSignedRevocationReturn(o.session.serverURL)
 	}
+	_ = l.database.NoteContact() // A node on a full disk must sync.
 	evidence := l.collectEvidence(peer)
 	missingChannels := replicate.FindMissingChannels(l.settings.Channels, peer)
 	o.partialServers[o.session.serverURL] = len(missingChannels) > 0

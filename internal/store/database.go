@@ -102,7 +102,7 @@ func (d *Database) startEpoch(batch kv.Batch) {
 	if len(next.Epochs) == 0 && d.feed.applied.Sequence == 0 {
 		d.blobIndex.setPhase(batch, phaseFiles) // a new database has nothing to index
 	}
-	kept := next.Epochs[max(0, len(next.Epochs)-maxEpochCount+1):]
+	kept := d.truncateEpochs(next.Epochs)
 	next.Epochs = append(slices.Clone(kept), Epoch{ID: d.engine.store.generateID(), FirstSequence: d.feed.applied.Sequence + 1})
 	if next.IncarnationID == 0 || d.engine.store.hasTornTail {
 		next.IncarnationID = next.Epochs[len(kept)].ID

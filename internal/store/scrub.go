@@ -23,6 +23,7 @@ func Check(options Options) (report Report, err error) {
 		return Report{}, err
 	}
 	defer s.closeBucket()
+	s.options.FS = kv.OptionalLockFS{FS: s.options.FS}
 	if err := s.requireStore(); err != nil {
 		return Report{}, err
 	}

@@ -90,7 +90,7 @@ func (st *settingsStore) updateSettings(update func(*settings) error) error {
 	return nil
 }
 
-// Epochs returns the newest 64 epochs, oldest first. The last one is the current epoch.
+// Epochs returns at most 64 epochs, oldest first; see truncateEpochs. The last one is the current epoch.
 func (st *settingsStore) Epochs() []Epoch { return slices.Clone(st.settings.Load().Epochs) }
 
 // CurrentEpoch returns the last of Epochs.

@@ -2,8 +2,10 @@ package kv
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -11,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
@@ -73,5 +76,27 @@ func TestReadErrorInACompactionAbandonsNoEngine(t *testing.T) {
 	knownbug.ExpectFailure(t, 83, "the engine was abandoned with its memtables")
 	if err := failCompaction(t, errorfs.OpFileReadAt, syscall.EIO, 1).abandoned.Err(); err != nil {
 		t.Fatalf("the engine was abandoned with its memtables: %v", err)
+	}
+}
+
+func TestTableOfAnAbandonedEngineIsNotReadAfterItsClose(t *testing.T) {
+	memory := vfs.NewMem()
+	created, err := memory.Create("000001.sst", vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = created.Write([]byte("content"))
+	require.NoError(t, errors.Join(err, created.Close()))
+	var fs *failStopFS
+	fs = newFailStopFS(errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt {
+			fs.closeTables()
+		}
+		return nil
+	})), notify.NewLatch(), func(error) {}, nil)
+	table, err := fs.Open("000001.sst")
+	require.NoError(t, err)
+	for _, expected := range []error{nil, os.ErrClosed} {
+		if _, err := table.ReadAt(make([]byte, 1), 0); !errors.Is(err, expected) {
+			t.Errorf("ReadAt() = %v, expected %v", err, expected)
+		}
 	}
 }

@@ -208,6 +208,27 @@ type failStopFile struct {
 	isIncomplete bool
 	// isOpenTable is set for a table that was opened for reading.
 	isOpenTable bool
+	// readerCount is the number of running reads, less closedOffset after Close. An abandoned instance may still read.
+	readerCount atomic.Int64
+}
+
+const closedOffset = 1 << 32
+
+// beginRead fails after Close, which otherwise leaves the file to the last endRead.
+func (f *failStopFile) beginRead() error {
+	for {
+		if count := f.readerCount.Load(); count < 0 {
+			return os.ErrClosed
+		} else if f.readerCount.CompareAndSwap(count, count+1) {
+			return nil
+		}
+	}
+}
+
+func (f *failStopFile) endRead() {
+	if f.readerCount.Add(-1) == -closedOffset {
+		f.closeFile()
+	}
 }
 
 func (f *failStopFile) mutate(operation func() error) error {
@@ -228,9 +249,13 @@ func (f *failStopFile) Write(data []byte) (int, error) {
 }
 
 func (f *failStopFile) ReadAt(data []byte, offset int64) (int, error) {
-	stop := watchStall(f.fs.failure)
-	count, err := f.File.ReadAt(data, offset)
-	stop()
+	count, err := 0, f.beginRead()
+	if err == nil {
+		stop := watchStall(f.fs.failure)
+		count, err = f.File.ReadAt(data, offset)
+		stop()
+		f.endRead()
+	}
 	// Pebble reads only tables by offset, and only within their recorded size.
 	if errors.Is(err, io.EOF) && count < len(data) {
 		err = fmt.Errorf("%w: the table ends before offset %d", pebble.ErrCorruption, offset+int64(len(data)))
@@ -243,8 +268,11 @@ func (f *failStopFile) ReadAt(data []byte, offset int64) (int, error) {
 	return count, err
 }
 
-func (f *failStopFile) Stat() (vfs.FileInfo, error) {
-	info, err := f.File.Stat()
+func (f *failStopFile) Stat() (info vfs.FileInfo, err error) {
+	if err = f.beginRead(); err == nil {
+		info, err = f.File.Stat()
+		f.endRead()
+	}
 	if err != nil {
 		f.fs.onReadError(err)
 	}
@@ -266,6 +294,13 @@ func (f *failStopFile) Close() error {
 	if _, isOpen := f.fs.openTables.LoadAndDelete(f); f.isOpenTable && !isOpen {
 		return nil
 	}
+	if f.readerCount.Add(-closedOffset) == -closedOffset {
+		f.closeFile()
+	}
+	return nil
+}
+
+func (f *failStopFile) closeFile() {
 	if err := f.File.Close(); err != nil {
 		f.fs.failure.Set(ClassifyError(err))
 	}
@@ -273,5 +308,4 @@ func (f *failStopFile) Close() error {
 		// No manifest names the table, and it may hold the space that the next open needs.
 		_ = f.fs.FS.Remove(f.tablePath)
 	}
-	return nil
 }

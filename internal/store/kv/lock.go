@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -32,3 +33,18 @@ func ClassifyLockError(err error) error {
 	}
 	return err
 }
+
+// OptionalLockFS omits the lock of a file that cannot be written. Its user must change nothing, and hold LockDirectory.
+type OptionalLockFS struct{ vfs.FS }
+
+// Lock implements vfs.FS.
+func (fs OptionalLockFS) Lock(name string) (io.Closer, error) {
+	lock, err := fs.FS.Lock(name)
+	if _, isPathError := errors.AsType[*os.PathError](err); isPathError && (errors.Is(err, syscall.EROFS) || errors.Is(err, os.ErrPermission)) {
+		return io.NopCloser(nil), nil
+	}
+	return lock, err
+}
+
+// Unwrap implements vfs.FS.
+func (fs OptionalLockFS) Unwrap() vfs.FS { return fs.FS }

@@ -1,0 +1,83 @@
+package simulation
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/portmere/coppice/test/knownbug"
+	"github.com/portmere/coppice/test/require"
+)
+
+func listCustomerChannels(count int) (channels []string) {
+	for index := range count {
+		channels = append(channels, fmt.Sprint("customer-", index))
+	}
+	return channels
+}
+
+func checkLongFormerGrants(t *testing.T, areInBackup bool) {
+	runAuthScenario(t, 1, func(t *testing.T, f *authFleet, _ *authServer) {
+		hub, channels := f.hubs[0], listCustomerChannels(500)
+		hub.takeBackup()
+		if hub.replaceCredential(t, "moved", 0, channels...); areInBackup {
+			hub.takeBackup()
+		}
+		token := hub.replaceCredential(t, "moved", 0, "crew-1")
+		hub.restoreBackup()
+		hub.requireReply(t, token, "GET /orders", http.StatusOK, "")
+		principal, err := hub.process.authenticator.VerifyToken(token)
+		require.NoError(t, err)
+		access, _ := principal.Access(databaseName)
+		if former, err := hub.process.authenticator.ListFormerAccess(databaseName, access); err != nil || len(former) != 1 || len(former[0].Write) != len(channels) {
+			t.Errorf("the credential has %d former grants and the error %v, expected 1 with every channel", len(former), err)
+		}
+	})
+}
+
+func TestRestoredHubKeepsLongFormerGrantsOfItsBackup(t *testing.T) { checkLongFormerGrants(t, true) }
+
+func TestRestoredHubKeepsLongFormerGrantsThatFollowedItsBackup(t *testing.T) {
+	knownbug.ExpectFailure(t, 99, "the credential has 0 former grants")
+	checkLongFormerGrants(t, false)
+}
+
+func TestTokenThatWasIssuedBetweenTwoRestoresStaysValid(t *testing.T) {
+	knownbug.ExpectFailure(t, 107, "signing key is not known")
+	runAuthScenario(t, 1, func(t *testing.T, f *authFleet, _ *authServer) {
+		hub := f.hubs[0]
+		hub.restoreBackup()
+		token := hub.replaceCredential(t, "later", 0, "crew-1")
+		time.Sleep(quietTime)
+		hub.restoreBackup()
+		hub.requireReply(t, token, "GET /orders", http.StatusOK, "")
+	})
+}
+
+func TestTokenWithLongGrantsOutlastsARestoreWithoutADepot(t *testing.T) {
+	knownbug.ExpectFailure(t, 108, "GET /orders on hub0: 401")
+	runAuthScenario(t, 1, func(t *testing.T, f *authFleet, depot *authServer) {
+		hub := f.hubs[0]
+		depot.losePower()
+		token := hub.replaceCredential(t, "sales", 0, listCustomerChannels(2000)...)
+		hub.restoreBackup()
+		hub.requireReply(t, token, "GET /orders", http.StatusOK, "")
+	})
+}
+
+func TestHubOnAVolumeSnapshotFollowsARevocationAfterALaterRestore(t *testing.T) {
+	knownbug.ExpectFailure(t, 54, "GET /orders on hub0: 200")
+	runAuthScenario(t, 1, func(t *testing.T, f *authFleet, _ *authServer) {
+		hub := f.hubs[0]
+		snapshot, keySeed := hub.process.disk.CaptureAfterPowerLoss(0), hub.keySeed
+		hub.restoreBackup()
+		hub.requireReply(t, "", "DELETE /_credentials/fleet", http.StatusOK, "")
+		time.Sleep(quietTime)
+		hub.losePower()
+		hub.image, hub.keySeed = snapshot, keySeed
+		hub.startProcess()
+		time.Sleep(quietTime)
+		hub.requireReply(t, f.fleetToken, "GET /orders", http.StatusUnauthorized, "was revoked")
+	})
+}
