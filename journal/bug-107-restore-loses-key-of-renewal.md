@@ -14,4 +14,4 @@
 
 **Second fix.** A key that a rotation generated is signed by its predecessor, and a depot returns it ([bug 54](bug-54-revocations-that-do-not-hold.md)), so the tokens that it issued stay valid.
 
-**Left.** A token that was issued, not renewed, with a lost key that a restore generated. Nothing that the hub trusts has signed that key, so accepting it from a depot would let a depot issue tokens.
+**Left.** A token that was issued, not renewed, with a lost key that a restore generated. Nothing that the hub trusts has signed that key, so accepting it from a depot would let a depot issue tokens (`TestTokenThatWasIssuedBetweenTwoRestoresStaysValid`).

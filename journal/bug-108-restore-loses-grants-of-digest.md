@@ -12,4 +12,4 @@
 
 **Cost.** Each depot reads all credential records once after a restore.
 
-**Left.** Without an upgraded depot that holds the record, the grants exist nowhere, and the credential must be issued again.
+**Left.** Without an upgraded depot that holds the record, the grants exist nowhere, and the credential must be issued again (`TestTokenWithLongGrantsOutlastsARestoreWithoutADepot`).

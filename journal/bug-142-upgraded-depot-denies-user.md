@@ -18,4 +18,4 @@ which lists revisions. The hub's rewrite is dated just after what it replaces, s
 [bug 199](bug-199-restored-hub-removes-user-of-peer.md), the hub removes them once each peer has delivered.
 
 **Left.** If both older hubs withdrew access concurrently, the later change still wins whole. A hub without peers that holds the key of another name, as after
-a renaming, voids nothing: that hub may still connect to it.
+a renaming, voids nothing: that hub may still connect to it (`TestRenamedHubSupersedesAVersionThatWasLostBeforeItsUpgrade`).

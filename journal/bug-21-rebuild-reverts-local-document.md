@@ -14,4 +14,8 @@ input would lose data after an interrupted compaction, whose outputs cover only 
 
 **Cost.** One more small key in each write of a local document. A rebuild without a manifest reads the tables twice.
 
-**Left.** An input that shares none of those keys with its output is not recognized.
+**Second fix.** An input that shared none of those keys with its output was not recognized. The value of a local document now has the write count too, so
+every edit orders its own tables (`TestRebuildWithoutAManifestRevertsNoLocalDocument`). It costs 7 bytes for each.
+
+**Left.** A deleted local document can return, if the input with its deletion is gone and an older one remains (`TestRebuildWithoutAManifestRevivesNoLocalDocument`).
+No remaining file then tells of the deletion. A permanent tombstone would, but checkpoints would leave one for each replication that ever ran.

@@ -12,5 +12,6 @@ only hub raises the damage alarm above 30 days, and a copy with a bucket above `
 
 **Cost.** The alarm is also raised if nothing was dropped in that time.
 
-**Left.** A backup of formats 1 to 3 has no time. A volume snapshot is not recognized as a copy; there, a missing object raises the alarm when it is
-read or checked.
+**Left.** The loss itself (`TestOldBackupOfTheOnlyHubGetsADroppedEditBack`). For any finite retention there is an older backup, and without a limit a former crew keeps
+a document for good. Dropping only what a backup covers does not help, because the operator can restore an earlier one.
+A backup of formats 1 to 3 has no time. A volume snapshot is not recognized as a copy; there, a missing object raises the alarm when it is read or checked.

@@ -10,5 +10,8 @@
 
 **Cost.** None.
 
-**Left.** An old disk that starts 64 more times, with writes, before it meets a peer looks like a node that was offline for long. The copy marker
-still covers a copy of files.
+**Second fix.** An old disk that started 64 more times, with writes, before it met a peer looked like a node that was offline for long. The log now keeps the epoch
+of the last contact with a source, and joins the later ones under a new id. Any unlisted epoch that a source has seen after it is then a rollback
+(`TestOldDiskIsDetectedAfterManyOfflineStarts`). Only dropping an epoch from the middle was rejected: its predecessor would seem to include its sequences.
+
+It costs one key, written without an fsync at the first contact of each start. If a crash loses that write and 62 offline starts follow, the node recovers without need.

@@ -16,4 +16,5 @@ caught up on credentials compares counts. A tablet checks until its first catch-
 of 404 until it reaches a source.
 
 **Left.** A volume snapshot keeps the marker's times, so a node that starts from one and reaches nobody cannot tell. Nor can a single hub, which has
-no source to wait for.
+no source to wait for (`TestOnlyHubOnAVolumeSnapshotDeniesNoLostDocument`). Its disk equals, bit for bit, that of a node that lost power at the time of the
+snapshot. Any rule that refuses the one refuses the other, and a node must serve offline after a power loss.

@@ -20,4 +20,4 @@ A signature would add nothing, since a modified peer receives the dialling hub's
 its predecessor's signature, and a depot returns the keys that the hub lacks before the revocations. That gives the thief of a key nothing new, since it can sign a hub's token.
 `TestHubOnAVolumeSnapshotGetsItsLaterKeysFromADepot` and `TestHubAcceptsOnlyAKeyThatAnUnrevokedOneHasEndorsed` show it. It costs 19 bytes for each key in the hub's digest.
 
-**Left.** A peer of 0.3.0 or earlier with a replaced token is not recognized. The chain ends at a key that was revoked or generated by a restore after the snapshot, or by 0.3.0 or earlier.
+**Left.** A peer of 0.3.0 or earlier with a replaced token is not recognized. The chain ends at a key that was revoked or generated by a restore after the snapshot, or by 0.3.0 or earlier (`TestHubOnAVolumeSnapshotFollowsARevocationAfterALaterRestore`).

@@ -12,4 +12,6 @@
 
 **Cost.** None measured.
 
-**Left.** A device that forges counters can make its state look related.
+**Left.** A device that forges counters can make its state look related (`TestForgedCounterDoesNotRelateAnAttestedCreation`). Two designs were rejected without being built.
+Signing the writers of the document leaves every issued attestation valid, and those never expire. Ignoring the attestations that precede a database's deletion
+would also void them on a hub that deletes its copy to fetch it again, which then refuses genuine edits after a restore.

@@ -14,4 +14,7 @@ abandoned closes its tables and empties its block cache. The store verifies a bl
 
 **Cost.** A second checksum for each read of a large block.
 
-**Left.** Damage or `EIO` at that point of a compaction still leaks the memtables until a restart. Only a change of Pebble can end that.
+**A later fault.** Closing the tables of an abandoned engine raced with Pebble's collection of table statistics, which crashed a test on the file system in memory.
+The last running read now closes a table, and later ones fail (`TestTableOfAnAbandonedEngineIsNotReadAfterItsClose`).
+
+**Left.** Damage or `EIO` at that point of a compaction still leaks the memtables until a restart (`TestReadErrorInACompactionAbandonsNoEngine`). Only a change of Pebble can end that.

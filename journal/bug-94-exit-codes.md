@@ -15,4 +15,5 @@ larger leaf. The migration answers 507, and `Put` refuses by name.
 
 **Cost.** `import` holds a large document in memory several times.
 
-**Left.** `check` needs a writable directory, for Pebble's lock file.
+**Second fix.** `check` needed a writable directory, for Pebble's lock file. It now goes without a lock that it cannot open for writing; the lock on the directory
+still excludes every node but one of 0.1.0 (`TestCheckNeedsNoWritableDirectory`).

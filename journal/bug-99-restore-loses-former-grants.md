@@ -13,4 +13,7 @@ Taking the restored record's grants as the former ones was rejected: it misses a
 
 **Cost.** For 30 days, the token of a replaced credential is longer by its former grants, at most 2 KB before encoding.
 
-**Left.** Tokens of 0.3.0 or earlier, and larger former grants: grant the former channels again. The script's `_replicate` still copies no hidden document.
+**Second fix.** A token has a digest of larger former grants, and the hub finds them in the restored record (`TestRestoredHubKeepsLongFormerGrantsOfItsBackup`).
+
+**Left.** Tokens of 0.3.0 or earlier, and larger former grants that were also issued after the backup (`TestRestoredHubKeepsLongFormerGrantsThatFollowedItsBackup`):
+grant the former channels again. The script's `_replicate` still copies no hidden document.

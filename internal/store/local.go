@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"github.com/portmere/coppice/internal/binread"
 	"github.com/portmere/coppice/internal/document"
@@ -13,7 +14,23 @@ import (
 // localWriteCountKey is the metadata key that counts the changes of local documents. A salvage orders tables by it.
 const localWriteCountKey = "local-write-count"
 
-func (d *Database) commitLocalChange(fill func(kv.Batch)) error {
+// localCountMarker precedes the write count in the value of a local document. Disk formats 1 to 3 have
+// none there, and no body starts with it.
+const localCountMarker = 0
+
+// decodeLocalValue returns the writeCount 0 for a value that has none.
+func decodeLocalValue(value []byte) (body []byte, version, writeCount uint64, err error) {
+	d := binread.Decoder{Data: value}
+	if version = d.ReadUvarint(); len(d.Data) > 0 && d.Data[0] == localCountMarker {
+		d.Data = d.Data[1:]
+		writeCount = d.ReadUvarint()
+	}
+	return d.Data, version, writeCount, layout.CheckDecoded(&d, "local document")
+}
+
+// commitLocalChange passes the new write count to fill. That is at least the Unix time in milliseconds,
+// so it also grows after a rebuild that has lost localWriteCountKey.
+func (d *Database) commitLocalChange(fill func(batch kv.Batch, writeCount uint64)) error {
 	var storedCount uint64
 	if d.localWriteCount.Load() == 0 {
 		value, err := d.GetMetadata(localWriteCountKey)
@@ -23,8 +40,8 @@ func (d *Database) commitLocalChange(fill func(kv.Batch)) error {
 		storedCount, _ = binary.Uvarint(value)
 	}
 	return d.commitDurably(func(batch kv.Batch) {
-		fill(batch)
-		d.localWriteCount.Store(max(d.localWriteCount.Load(), storedCount) + 1) // under the commit lock
+		d.localWriteCount.Store(max(d.localWriteCount.Load(), storedCount, uint64(max(0, time.Now().UnixMilli()))) + 1) // under the commit lock
+		fill(batch, d.localWriteCount.Load())
 		d.addMetadata(batch, []MetadataEntry{{localWriteCountKey, binary.AppendUvarint(nil, d.localWriteCount.Load())}})
 	})
 }
@@ -42,9 +59,8 @@ func (h *Handle) GetLocal(id string) (body []byte, version uint64, err error) {
 	if value == nil {
 		return nil, 0, ErrNotFound
 	}
-	d := binread.Decoder{Data: value}
-	version = d.ReadUvarint()
-	return d.Data, version, layout.CheckDecoded(&d, "local document")
+	body, version, _, err = decodeLocalValue(value)
+	return body, version, err
 }
 
 // PutLocal durably stores body under the given version. Like CouchDB, it checks for no conflict.
@@ -53,11 +69,13 @@ func (h *Handle) PutLocal(id string, body []byte, version uint64) error {
 		return fmt.Errorf("%w: local document has an id of %d bytes and a body of %d bytes, the limits are %d and %d",
 			ErrLimitExceeded, len(id), len(body), document.MaxIDBytes, document.MaxBodyBytes)
 	}
-	value := append(binary.AppendUvarint(nil, version), body...)
 	if err := h.database.engine.checkWritable(); err != nil && !h.database.engine.hasRoomForCheckpoint(len(body)) {
 		return err
 	}
-	return h.database.commitLocalChange(func(batch kv.Batch) { batch.Set(h.buildLocalKey(id), value) })
+	return h.database.commitLocalChange(func(batch kv.Batch, writeCount uint64) {
+		header := binary.AppendUvarint(append(binary.AppendUvarint(nil, version), localCountMarker), writeCount)
+		batch.Set(h.buildLocalKey(id), append(header, body...))
+	})
 }
 
 // hasRoomForCheckpoint lets replicators of CouchDB's protocol copy from a full disk. They leave room for revocations and deletions.
@@ -71,5 +89,5 @@ func (h *Handle) DeleteLocal(id string) error {
 	if _, _, err := h.GetLocal(id); err != nil {
 		return err
 	}
-	return h.database.commitLocalChange(func(batch kv.Batch) { batch.Delete(h.buildLocalKey(id)) })
+	return h.database.commitLocalChange(func(batch kv.Batch, _ uint64) { batch.Delete(h.buildLocalKey(id)) })
 }

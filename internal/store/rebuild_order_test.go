@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -34,6 +36,50 @@ func TestRebuildWithoutAManifestIgnoresTheInputsOfACompaction(t *testing.T) {
 	requireEqual(t, "body", string(body), `"new"`)
 	_, _, err = rebuilt.GetLocal("deleted")
 	require.ErrorIs(t, err, ErrNotFound)
+}
+
+// rebuildWithSplitInput rebuilds without a manifest, beside a leftover input that has only the first state of the local document "a".
+func rebuildWithSplitInput(t *testing.T, change func(*fixture) error) *fixture {
+	f := newFixture(t)
+	require.NoError(t, f.PutLocal("a", []byte(`"old"`), 7))
+	key := f.buildLocalKey("a")
+	value, err := f.db.engine.GetValue(key)
+	require.NoError(t, errors.Join(err, f.db.engine.FlushMemtable(t.Context())))
+	earlier := readDiskImage(t, f.options.FS)
+	require.NoError(t, errors.Join(f.db.commitDurably(func(batch kv.Batch) { batch.Set(key, value) }), f.db.engine.FlushMemtable(t.Context())))
+	inputs := readDiskImage(t, f.options.FS)
+	maps.DeleteFunc(inputs, func(path string, _ []byte) bool { return !strings.HasSuffix(path, ".sst") || earlier[path] != nil })
+	requireEqual(t, "input count", len(inputs), 1)
+	require.NoError(t, errors.Join(change(f), f.db.engine.FlushMemtable(t.Context()), f.db.engine.Compact(t.Context(), []byte{0}, []byte{0xff})))
+	f.reopen() // removes the logs
+	f.isDamaged = true
+	require.NoError(t, f.store.Close())
+
+	image := readDiskImage(t, f.options.FS)
+	maps.Copy(image, inputs)
+	maps.DeleteFunc(image, func(path string, _ []byte) bool {
+		return strings.Contains(path, "/MANIFEST-") || strings.Contains(path, "/MIRROR-")
+	})
+	return openFixture(t, image.buildOptions(t))
+}
+
+func TestRebuildWithoutAManifestRevertsNoLocalDocument(t *testing.T) {
+	body, _, err := rebuildWithSplitInput(t, func(f *fixture) error { return f.PutLocal("a", []byte(`"new"`), 1) }).GetLocal("a")
+	require.NoError(t, err)
+	requireEqual(t, "body", string(body), `"new"`)
+}
+
+func TestRebuildWithoutAManifestRevivesNoLocalDocument(t *testing.T) {
+	knownbug.ExpectFailure(t, 21, "expected document not found")
+	_, _, err := rebuildWithSplitInput(t, func(f *fixture) error { return f.DeleteLocal("a") }).GetLocal("a")
+	require.ErrorIs(t, err, ErrNotFound)
+}
+
+func TestLocalDocumentWithoutAWriteCountIsRead(t *testing.T) {
+	f := newFixture(t)
+	require.NoError(t, f.db.commitDurably(func(batch kv.Batch) { batch.Set(f.buildLocalKey("a"), []byte("\x00{}")) }))
+	body, version, err := f.GetLocal("a")
+	requireEqual(t, "GetLocal()", fmt.Sprint(string(body), version, err), "{}0 <nil>")
 }
 
 func TestRebuildKeepsTheFingerprintsOfIntactDocuments(t *testing.T) {

@@ -55,6 +55,10 @@ func decodeVersion(key, value []byte) uint64 {
 		if counters, err := layout.DecodeCounters(value); err == nil {
 			return counters.Sequence
 		}
+	case kind == layout.KindLocal:
+		if _, _, writeCount, err := decodeLocalValue(value); err == nil {
+			return writeCount + 1
+		}
 	case kind == layout.KindMetadata && string(key[layout.KeyPrefixLength:]) == localWriteCountKey:
 		count, _ := binary.Uvarint(value)
 		return count

@@ -24,7 +24,7 @@ const (
 	KindPointer         = 'i' // id -> header
 	KindSalvagedPointer = 'j' // a pointer of the damaged engine, only during a rebuild
 	KindRefetch         = 'k' // id -> version vector
-	KindLocal           = 'l' // namespace, id -> version, body
+	KindLocal           = 'l' // namespace, id -> version, write count, body
 	KindMetadata        = 'm' // key -> value
 	KindCounters        = 'n'
 	KindIndexState      = 'q' // index id -> next record key of the build, definition
