@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"math"
@@ -139,12 +138,14 @@ func (fs stallAwareFS) MkdirAll(directory string, mode os.FileMode) error {
 	return fs.changePath(func() error { return fs.FS.MkdirAll(directory, mode) })
 }
 
+// A stallAwareFile allows no concurrent calls but those of ReadAt.
 type stallAwareFile struct {
 	vfs.File
 	store *Store
 	// syncs holds the abandoned operation until it ends, and isAbandoned tells that there was one.
 	syncs       sync.WaitGroup
 	isAbandoned bool
+	writeBuffer []byte
 }
 
 // runFileOperation adds changeCount to Store.abandonedChangeCount for as long as operation is abandoned.
@@ -176,8 +177,11 @@ func (f *stallAwareFile) Stat() (vfs.FileInfo, error) { return runFileOperation(
 
 // WriteAt copies content, which the caller may reuse while an abandoned write is running.
 func (f *stallAwareFile) WriteAt(content []byte, offset int64) (int, error) {
-	content = bytes.Clone(content)
-	return runFileOperation(f, 1, func() (int, error) { return f.File.WriteAt(content, offset) })
+	if f.isAbandoned {
+		return 0, ErrStalled
+	}
+	f.writeBuffer = append(f.writeBuffer[:0], content...)
+	return runFileOperation(f, 1, func() (int, error) { return f.File.WriteAt(f.writeBuffer, offset) })
 }
 
 func (f *stallAwareFile) ReadAt(buffer []byte, offset int64) (int, error) {
