@@ -183,7 +183,7 @@ func (r *replica) isPushForbidden(access store.Access, client, hub *observation)
 		return true
 	}
 	// A substitute channel permits no write to a document that has a real one.
-	if confirmed := revtree.SubtractChannels(hub.history, hub.unconfirmedChannels); len(confirmed) > 0 && !access.WriteAll && !model.Intersects(confirmed, access.Read) {
+	if confirmed := listConfirmedChannels(hub); len(confirmed) > 0 && !access.WriteAll && !model.Intersects(confirmed, access.Read) {
 		return true
 	}
 	leaves := client.listStoredLeaves()
@@ -207,6 +207,20 @@ func (r *replica) isPushForbidden(access store.Access, client, hub *observation)
 			return !slices.Contains(hub.history, channel) && !slices.Contains(access.Write, channel)
 		})
 	})
+}
+
+// listConfirmedChannels does not believe that a channel is unconfirmed if a revision names it and no stock peer has written any.
+func listConfirmedChannels(o *observation) []string {
+	unconfirmed := o.unconfirmedChannels
+	for _, leaf := range o.leaves {
+		for revision := leaf; revision != nil; revision = revision.Parent {
+			if revision.IsImported {
+				return revtree.SubtractChannels(o.history, o.unconfirmedChannels)
+			}
+			unconfirmed = slices.DeleteFunc(slices.Clone(unconfirmed), func(channel string) bool { return slices.Contains(revision.Channels, channel) })
+		}
+	}
+	return revtree.SubtractChannels(o.history, unconfirmed)
 }
 
 func (f *fleet) checkUnchanged(previous, current fleetState) error {
