@@ -4,7 +4,7 @@
 
 **Cause.** The sync of `_auth` ran only on a manual link, and its error was dropped, which is right only for a node that uploads no credentials.
 
-**Fix.** A hub always syncs `_auth` first. The documents still sync after a failure, which the call then returns.
+**Fix.** A hub with peers always syncs `_auth` first. The documents still sync after a failure, which the call then returns.
 
 **Test.** `TestSyncOfAHubFailsWithoutItsCredentials`.
 

@@ -131,6 +131,18 @@ func TestSyncOfAHubFailsWithoutItsCredentials(t *testing.T) {
 	}
 }
 
+// The default role is hub, so a server may have it with a credential that cannot upload credentials.
+func TestSyncOfAHubWithoutPeersNeedsNoCredentials(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
+		f := newFleet(t)
+		f.add("hub", node.RoleHub, node.Link{}).startAuthentication()
+		server := f.add("server", node.RoleHub, node.Link{Upstreams: buildURLs("hub"), Manual: true})
+		server.sync()
+		f.areCredentialsUnreachable.Store(true)
+		server.sync()
+	})
+}
+
 func TestServerLinkedAfterItsStartRefusesRevokedTokens(t *testing.T) {
 	runRevocationTest(t, func(f *fleet, _ *member, issuer authenticatingServer, serverRole node.Role, token string) {
 		issuer.revokeAfterOtherRecords("stolen")

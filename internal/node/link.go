@@ -379,14 +379,14 @@ func (n *Node) Sync(ctx context.Context, database string, onProgress func(replic
 	}
 }
 
-// syncCredentials precedes a sync of l. Only a hub that has credentials uploads any, so only there is a failure returned;
+// syncCredentials precedes a sync of l. A failure is returned only if peers need this hub's credentials;
 // elsewhere their link records it.
 func (n *Node) syncCredentials(ctx context.Context, l *link) error {
-	auth, isHub := n.getLink(authDatabase), n.options.Role == RoleHub
-	if auth == nil || auth == l || !isHub && !auth.isManual() {
+	auth, hasPeers := n.getLink(authDatabase), len(l.settings.Peers) > 0
+	if auth == nil || auth == l || !hasPeers && !auth.isManual() {
 		return nil
 	}
-	if _, err := auth.syncOnce(ctx, nil); err != nil && isHub && auth.database.DurableSequence() > 0 {
+	if _, err := auth.syncOnce(ctx, nil); err != nil && hasPeers && auth.database.DurableSequence() > 0 {
 		return fmt.Errorf("sync credentials and revocations: %w", err)
 	}
 	return nil
