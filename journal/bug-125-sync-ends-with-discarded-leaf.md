@@ -8,6 +8,9 @@ After a successful sync the tablet showed the order as live, until its next sync
 **Fix.** An acknowledgement tells whether a merge of the session has discarded a received leaf by a path or a fingerprint. A one-shot sync then runs a second session.
 Older nodes ignore the flag, so it needs no capability. A second pull after every conflict would need no flag, but would double the duration of nearly every catch-up.
 
-**Test.** `TestSyncEndsWithTheLeafThatTheHubDiscardedByFingerprint`.
+The tester of the fix found it again in 11 of 40 syncs beside a continuous session, which had pushed the leaf first. So the flag is also set
+if the version vector covers one of several received leaves.
+
+**Tests.** `TestSyncEndsWithTheLeafThatTheHubDiscardedByFingerprint`, `TestRepeatedMergeReportsTheLeafThatAFingerprintSuperseded`.
 
 **Cost.** One more connection in such a sync. A server of 0.3.0 or earlier sends no flag.

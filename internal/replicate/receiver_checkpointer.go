@@ -58,8 +58,10 @@ func (c *checkpointer) countChanges(results []store.MergeResult) {
 	for i := range results {
 		if results[i].Changed || results[i].Dropped {
 			c.position.ChangedCount++
-			c.position.HasSupersededLeaf = c.position.HasSupersededLeaf || results[i].HasSupersededLeaf
 			c.isReportStale = true
+		}
+		if results[i].HasSupersededLeaf {
+			c.position.HasSupersededLeaf, c.isReportStale = true, true
 		}
 	}
 	if c.position.ChangedCount > 0 {

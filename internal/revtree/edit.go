@@ -55,7 +55,8 @@ type Result struct {
 	Changed bool
 	// PathsExtended is set if an existing leaf learned older ancestors.
 	PathsExtended bool
-	// HasSupersededLeaf is set if a path or a fingerprint, but no version vector, has discarded a received leaf. Its sender may have neither.
+	// HasSupersededLeaf is set if a received leaf was discarded for a reason that its sender may lack: a path or a fingerprint,
+	// or a version vector that an earlier merge of the same conflict has raised.
 	HasSupersededLeaf bool
 	// ReissuedLeaves counts the leaves that a version vector covered without a possible
 	// descendant, and that were kept under a new dot. The store raises an alarm if it is nonzero.

@@ -247,6 +247,7 @@ func (m *merger) decideIncoming() {
 		mayHaveDescendant := b.ID.generation < s.maxGeneration
 		switch {
 		case b.outcome == outcomeCovered:
+			m.result.HasSupersededLeaf = m.result.HasSupersededLeaf || len(m.incoming) > 1 || m.difference != nil
 		case mayHaveDescendant && (s.findDescendant(b.ID) != nil || m.wasPruned(b)):
 			b.outcome, m.result.HasSupersededLeaf = outcomeSuperseded, true
 		case b.outcome == outcomeUndecided:
