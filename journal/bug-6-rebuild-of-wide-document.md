@@ -14,9 +14,16 @@ Each now salvages the readable leaves first, unless its version vector covers th
 became a conflict. A kept leaf now gets the alias of its dot: the same ordinal, under the writer id plus a hash of that ordinal. The entry of an alias covers
 no other revision, and any node can compute the dot from it and back. So a merge discards a leaf if the other side proves either. Earlier releases take an alias for an ordinary dot.
 
-**False deletions.** The tester who checks histories found that a rebuild which lost the only live leaf kept the tombstones of resolved conflicts, and every node then listed a
-delete conflict. Tombstones alone are now kept only with the winner that the header names, or if no header is left. The test for a concurrent deletion knows aliases.
-`TestRebuildOfAWideDocumentInventsNoDeleteConflict` shows both. An unsent resolution whose winner is lost is thus lost whole.
+**Routing.** The tester who checks histories found two faults of the first fix. A rebuild that lost the only live leaf kept the tombstones of resolved conflicts, and every node listed a
+delete conflict. And one that lost the leaf of a move returned the order to its former crew, on every node. The routing rules read a subset of the leaves as a later state. Now:
+
+- Tombstones alone are not kept if the header says that the document is live. An unsent resolution whose winner is lost is thus lost whole.
+- A salvaged state whose leaves would route it elsewhere gets its assignment forced, under the same number, and no move is derived from a sender with a forced assignment.
+- A merge applies no routing rule if one side is salvaged and has no edit that the other lacks. The test for a concurrent deletion knows aliases.
+
+`TestRebuildOfAWideDocumentChangesNoRouting` compares random histories of two hubs with and without damage. Of 1,500 seeds, 196 differed before, 26 with the forced assignment alone,
+and 3 with all rules; the test runs 200. Those 3 list one more delete conflict. In seed 546 the lost tombstone had been overridden by an unsent edit, so the peer's copy counts as an unseen deletion:
+`TestRebuildOfAWideDocumentReopensNoDeleteConflict` is expected to fail.
 
 **Attempts.** Reducing the version vector to the kept leaves' own dots was rejected on paper: one writer often issues the dots of many leaves, so a
 kept counter covers a lost leaf or its parent, and the next merge would delete that from the hub. An alias by XOR was rejected because a second salvage would restore the dot.

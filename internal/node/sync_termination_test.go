@@ -12,6 +12,7 @@ import (
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/bubbletest"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -53,6 +54,9 @@ func TestRestoredDepotBecomesReadyWhileALargeCredentialKeepsChanging(t *testing.
 }
 
 func TestHotDocumentWithManyLargeLeavesArrives(t *testing.T) {
+	if bubbletest.IsRaceBuild {
+		t.Skip("it writes gigabytes, which takes minutes under the race detector")
+	}
 	// The link carries a state in 3 s. A wide one takes two, because its first transfer only lists the bodies.
 	for leafCount, timeout := range map[int]time.Duration{8: 7 * time.Second, 24: 10 * time.Second} {
 		t.Run(fmt.Sprint(leafCount, " leaves"), func(t *testing.T) {

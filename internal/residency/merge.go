@@ -100,6 +100,9 @@ func BeginMerge(state *revtree.State, transfer *revtree.Transfer, link Link) (Me
 		return Merge{recordsFirstState: link.IsOldDevice && link.Sender != SenderUpstream}, nil
 	}
 	sender, isHub := link.Sender, link.IsHub
+	if sender <= SenderReader && hasSalvagedSubset(state, transfer) {
+		return Merge{}, nil
+	}
 	m := Merge{snapshot: takeSnapshot(state), transfer: transfer, isUpstream: sender == SenderUpstream, isRelated: state.IsRelated(transfer)}
 	m.received, m.relatedLeaves = readRegister(transfer.VersionVector(), transfer.ChannelHistory()), listRelatedLeaves(state, transfer, link)
 	if !isEqualAssignment(m.stored.Assignment, m.received.Assignment) {
@@ -188,14 +191,14 @@ func (m *Merge) isConcurrentWithServer(sender Sender) bool {
 func listConcurrentDeletions(state *revtree.State, transfer *revtree.Transfer) (deletions []revtree.RevisionID) {
 	if state.LiveLeafCount() == 0 || state.HasDeleteConflict() {
 		for _, leaf := range state.Leaves() {
-			if leaf.Deleted && !transfer.VersionVector().CoversAny(leaf.Dots) {
+			if leaf.Deleted && !transfer.VersionVector().CoversLeaf(leaf.Dots) {
 				deletions = append(deletions, leaf.ID)
 			}
 		}
 	}
 	if !transfer.HasLiveLeaf() || transfer.HasDeleteConflict() {
 		for leaf := range transfer.Leaves() {
-			if leaf.Deleted && (state.Leaf(leaf.ID) == nil || !state.VersionVector().CoversAny(leaf.Dots)) {
+			if leaf.Deleted && (state.Leaf(leaf.ID) == nil || !state.VersionVector().CoversLeaf(leaf.Dots)) {
 				deletions = append(deletions, leaf.ID)
 			}
 		}
@@ -319,7 +322,7 @@ func listDisputedTombstones(state *revtree.State, transfer *revtree.Transfer) []
 // cancelsAssignedLeaves reports whether deletions have left only stale leaves, unknown to their writers: those
 // of a sender that does not maintain the register, or concurrent ones of different leaves.
 func (m *Merge) cancelsAssignedLeaves(state *revtree.State) bool {
-	if !m.addsTombstone || m.stored.Number == 0 || m.stored.IsForced || !m.transfer.HasLiveLeaf() || m.transfer.HasDeleteConflict() {
+	if !m.addsTombstone || m.stored.Number == 0 || m.stored.IsForced || m.received.IsForced || !m.transfer.HasLiveLeaf() || m.transfer.HasDeleteConflict() {
 		return false
 	}
 	if _, hasAssignedLeaf := m.listMovedChannels(state, m.currentChannels); !hasAssignedLeaf {
@@ -387,7 +390,7 @@ func (m *Merge) deriveRouting(state *revtree.State) {
 		assigned, hasLocalMove = m.currentChannels, !containsAll(m.transfer.ChannelHistory(), m.history)
 	}
 	moved, hasAssignedLeaf := m.listMovedChannels(state, assigned)
-	isExplained := hasAssignedLeaf || m.stored.IsForced || state.HasDeleteConflict() || m.transfer.HasDeleteConflict()
+	isExplained := hasAssignedLeaf || m.stored.IsForced || m.received.IsForced || state.HasDeleteConflict() || m.transfer.HasDeleteConflict()
 	switch {
 	case len(moved) == 0, isExplained && m.stored.Number > 0:
 		m.preventWidening(state)

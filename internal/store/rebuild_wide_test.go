@@ -81,7 +81,7 @@ func TestRebuildKeepsTheReadableLeavesOfAWideDocument(t *testing.T) {
 
 func TestRebuildOfAWideDocumentInventsNoDeleteConflict(t *testing.T) {
 	const id = "wide"
-	for _, scenario := range []string{"lost winner", "lost deletion"} {
+	for _, scenario := range []string{"lost winner", "lost deletion", "overridden deletion"} {
 		t.Run(scenario, func(t *testing.T) {
 			hub, peer := newFixture(t), newFixture(t)
 			hub.addBranches(id, 18)

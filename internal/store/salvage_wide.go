@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/kv"
@@ -37,21 +38,26 @@ func (r *reader) buildSalvagedState(assembler *revtree.Assembler, salvage revtre
 		return bytes.Clone(body)
 	}
 	if state := assembler.BuildSalvagedState(salvage); hasPart && readError == nil && !isFalseDeletion(state, latest) {
+		keepAssignedChannels(state, latest)
 		return state, nil
 	}
 	return nil, readError
 }
 
-// isFalseDeletion reports whether salvaged has only tombstones, and lacks the winner of latest. They then end resolved
-// conflicts, and every peer would take them for a deletion of the document.
+// isFalseDeletion reports whether salvaged has only tombstones, although the document is live. They then end resolved conflicts.
 func isFalseDeletion(salvaged *revtree.State, latest *layout.Header) bool {
-	if salvaged.LiveLeafCount() > 0 || !latest.Exists() {
-		return false
+	return salvaged.LiveLeafCount() == 0 && latest.Exists() && latest.Flags&layout.FlagDeleted == 0
+}
+
+// keepAssignedChannels forces the assignment of salvaged if it has lost the leaves that routed latest. The
+// remaining ones would otherwise return the document to their channels, and every peer would follow that move.
+func keepAssignedChannels(salvaged *revtree.State, latest *layout.Header) {
+	assignment := salvaged.Assignment()
+	if assignment.Number > 0 && !bytes.Equal(layout.EncodeChannelList(salvaged.ChannelHistory(), salvaged.CurrentChannels()), latest.Channels) &&
+		!slices.Equal(salvaged.CurrentChannels(), assignment.Channels) {
+		assignment.IsForced = true
+		salvaged.Assign(assignment)
 	}
-	if winner, _, err := revtree.DecodeRevisionID(latest.Winner); err == nil {
-		return !salvaged.Contains(winner)
-	}
-	return latest.Flags&layout.FlagDeleted == 0
 }
 
 // salvageLeaves precedes the replacement of a corrupt wide state by one with the version vector received. If that would
