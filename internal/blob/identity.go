@@ -38,8 +38,6 @@ type identity struct {
 	// IsRunning is set from BindDirectory until UnbindDirectory. UncleanStart is when a Bucket last found it set.
 	IsRunning    bool      `json:"is_running,omitzero"`
 	UncleanStart time.Time `json:"unclean_start,omitzero"`
-	// wasRunning is the stored IsRunning.
-	wasRunning bool
 }
 
 func generateIdentity() (generated identity) {
@@ -53,8 +51,8 @@ func generateIdentity() (generated identity) {
 func (b *Bucket) BindDirectory(directoryID int64) error {
 	location := b.describeLocation()
 	b.mutex.Lock()
-	// A directory that was running in another location may be a snapshot, whose original need never reach the bucket again.
-	mayBeSnapshot := b.identity.wasRunning && b.identity.Location != "" && b.identity.Location != location
+	// A directory from another location may be a snapshot, whose original need never reach the bucket again.
+	mayBeSnapshot := b.identity.Location != "" && b.identity.Location != location
 	if b.identity.DirectoryID != 0 && b.identity.DirectoryID != directoryID || mayBeSnapshot {
 		b.identity = generateIdentity()
 	}
@@ -116,7 +114,7 @@ func loadIdentity(directory integrity.Directory) (loaded identity) {
 		return generateIdentity()
 	}
 	if loaded.IsRunning {
-		loaded.IsRunning, loaded.wasRunning, loaded.UncleanStart = false, true, time.Now()
+		loaded.IsRunning, loaded.UncleanStart = false, time.Now()
 	}
 	return loaded
 }

@@ -76,6 +76,21 @@ func TestCloneInAnotherLocationIsANewUploader(t *testing.T) {
 	checkCloneOfALostOriginal(t, 0, "clone")
 }
 
+func TestCloneOfAStoppedNodeIsANewUploader(t *testing.T) {
+	server, fs := new(objecttest.Server), vfs.NewCrashableMem()
+	original := openObjectFixture(t, fs, server, 1)
+	attachment := original.putAttachments("a", "a", "content")[0]
+	require.NoError(t, original.store.Close())
+	snapshot := fs.CrashClone(vfs.CrashCloneCfg{})
+	require.NoError(t, snapshot.Rename(fixtureDirectory, "clone"))
+	clone := openFixture(t, Options{FS: snapshot, Directory: "clone", Objects: server})
+	require.NoError(t, clone.store.bucket.BindDirectory(1))
+	clone.putAttachments("a", "a")
+	clone.compactAndCountObjects()
+	original.open()
+	original.requireContent("a", attachment, "content")
+}
+
 func TestCloneOfANodeThatRanOnIsANewUploader(t *testing.T) {
 	checkCloneOfALostOriginal(t, identityInterval, fixtureDirectory)
 }
