@@ -16,6 +16,7 @@ and raises the damage alarm. The first fix wrote placeholder revisions; [bug 146
 
 **Second fix.** A replaced hub was ready before it had copied the retentions. A complete peer's delivery now ends a recovery only after a copy that began later than its first delivery:
 `TestReadyHubHasCopiedTheRetainedAttachments`. Only a file that does not fit or is gone is skipped. So a recovery takes as long as that copy, and waits while either hub has paused its attachments or lost its bucket.
+That first blocked two of 200 seeds with connections of 33 KB for good, because a page of the list never arrived whole. The copy now uses a partial page: `TestRetentionsAreCopiedOverShortConnections`.
 A hub on a manual link copied nothing at all, and now does so in each sync: `TestManualHubCopiesTheRetainedAttachments`.
 
 **Left.** After 30 days offline, the edit arrives without a photo that someone has removed. Any finite retention has that end, and without one no removed photo could ever be freed.

@@ -9,3 +9,5 @@
 **Test.** `TestCloseWaitsForAnAbandonedFsync`.
 
 **Cost.** On a stalled disk, `Close` waits for an attachment's fsync.
+
+Simulation seeds 112002277 and 112019523 failed for the same reason at 13dda3d: the goroutine of the stalled fsync outlived the run.

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/remote"
@@ -24,9 +25,10 @@ const (
 	// retainedAfterParameter selects a page of retentions instead of content. It holds the last key of the previous page, in hexadecimal.
 	retainedAfterParameter = "retained_after"
 	// retentionCopyInterval finds the content that a document has gained and lost between two of a peer's offers.
-	retentionCopyInterval = time.Hour
-	maxRetentionPageBytes = 16 << 20
-	retentionPageTimeout  = time.Minute
+	retentionCopyInterval    = time.Hour
+	maxRetentionPageBytes    = 16 << 20
+	retentionPageTimeout     = time.Minute
+	maxRetentionPageFailures = 10
 )
 
 // A recoveryCopy follows the copy of one source's retentions, which must begin after that source has delivered its documents.
@@ -118,13 +120,19 @@ func (m *attachmentManager) copyManualRetentions(ctx context.Context) (err error
 
 // copyRetentions goes on after a retention that fails, and returns the first such error, preferring one that is not final.
 func (m *attachmentManager) copyRetentions(ctx context.Context, serverURL string) (firstError error) {
+	failureCount := 0
 	for afterKey := []byte(nil); ; {
 		page, err := m.requestRetentions(ctx, serverURL, afterKey)
 		if code := remote.GetStatusCode(err); code == http.StatusBadRequest || code == http.StatusForbidden {
 			return nil // The server's release lists none, or not for this credential.
-		} else if err != nil || len(page) == 0 {
+		} else if len(page) == 0 {
+			// A new copy would list everything again, which a link that keeps breaking may never finish.
+			if failureCount++; err != nil && code == 0 && afterKey != nil && failureCount < maxRetentionPageFailures && notify.Sleep(ctx, time.Second) {
+				continue
+			}
 			return cmp.Or(err, firstError)
 		}
+		failureCount = 0
 		for _, retention := range page {
 			if err := m.link.database.CopyRetention(ctx, retention); ctx.Err() != nil {
 				return context.Cause(ctx)
@@ -136,6 +144,7 @@ func (m *attachmentManager) copyRetentions(ctx context.Context, serverURL string
 	}
 }
 
+// requestRetentions also returns the entries that have preceded an error.
 func (m *attachmentManager) requestRetentions(ctx context.Context, serverURL string, afterKey []byte) (page []store.Retention, err error) {
 	ctx, cancel := context.WithTimeout(ctx, retentionPageTimeout)
 	defer cancel()
@@ -147,8 +156,18 @@ func (m *attachmentManager) requestRetentions(ctx context.Context, serverURL str
 	if response.StatusCode != http.StatusOK {
 		return nil, remote.ReadStatusError(response)
 	}
-	err = json.UnmarshalRead(io.LimitReader(response.Body, maxRetentionPageBytes), &page)
-	return page, err
+	decoder := jsontext.NewDecoder(io.LimitReader(response.Body, maxRetentionPageBytes))
+	if token, err := decoder.ReadToken(); err != nil || token.Kind() != '[' {
+		return nil, cmp.Or(err, errors.New("the list of retentions is not a JSON array"))
+	}
+	for decoder.PeekKind() != ']' {
+		var retention store.Retention
+		if err := json.UnmarshalDecode(decoder, &retention); err != nil {
+			return page, err
+		}
+		page = append(page, retention)
+	}
+	return page, nil
 }
 
 func serveRetentions(w http.ResponseWriter, query url.Values, handle *store.Handle) error {

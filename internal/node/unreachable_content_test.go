@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -56,6 +57,25 @@ func TestManualHubCopiesTheRetainedAttachments(t *testing.T) {
 		link.Manual = true
 		hub1.restartFrom(vfs.NewCrashableMem(), link)
 		hub1.sync()
+		hub1.requireDownloaded(true, photo)
+	})
+}
+
+func TestRetentionsAreCopiedOverShortConnections(t *testing.T) {
+	runWithTwoHubs(t, func(t *testing.T, f *fleet, hub1, _ *member) {
+		f.addContinuousTablet("tablet", true, "hub-2").stop()
+		photo := hub1.storeAttachment([]byte("photo"))
+		for index := range 300 {
+			hub1.edit(fmt.Sprint(index), "crew", photo)
+		}
+		waitUntilQuiescent()
+		for index := range 300 {
+			hub1.edit(fmt.Sprint(index), "crew")
+		}
+		waitUntilQuiescent()
+		f.byteLimit.Store(32 << 10)
+		hub1.replaceDisk()
+		require.NoError(t, hub1.CheckReady(""))
 		hub1.requireDownloaded(true, photo)
 	})
 }
