@@ -10,4 +10,10 @@
 
 **Cost.** A target that already holds such a document keeps its last state in the channel, as with a filter of CouchDB. A filtered push does not send an edit that moves a document out of its channels. No attempt failed.
 
-**Changed fault test.** `test/faults/blackbox` required the bug: that a filter passes every document that was ever in its channel. With the same workload, it now requires this of documents in the channel, and the hub to hold every edit that a push may send.
+**Changed fault test.** `test/faults/blackbox` required the bug: that a filter passes every document that was ever in its channel. A first replacement was weaker: it
+trusted the product's feed for reassigned documents, compared nothing if a document was neither pulled nor pushed, and did not require an omission. With the same workload:
+
+- The model bounds each document's crew by itself: a reassignment overrules those that its writer is known to have held. The feed must agree, and decides only between concurrent ones.
+- Every read of a filtered replica reports a leaf that only a state outside the filter can have brought.
+- At the end, each crew's channel is copied into a new database. Each document must arrive whole in one, and in none that the model excludes.
+- What the filters have held back is then copied without them, and every document on every replica must have exactly the hub's leaves, as at first.

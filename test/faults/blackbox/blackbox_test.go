@@ -37,6 +37,7 @@ const (
 	countAcknowledgedWrites = "acknowledged writes"
 	countRefusedWrites      = "refused writes"
 	countReplications       = "one-shot replications"
+	countDepartures         = "departed documents omitted"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
@@ -70,10 +71,12 @@ func TestAdHocReplicationUnderFaults(t *testing.T) {
 		readers.Go(f.openSession(r).checkDocuments)
 	}
 	require.NoError(t, readers.Wait())
+	f.checkFirstCopies()
+	f.checkDepartedDocuments()
 	for _, name := range slices.Sorted(maps.Keys(f.counts)) {
 		t.Logf("%9d %s", f.counts[name], name)
 	}
-	for _, name := range []string{countReads, countConflictReads, countAttachments, countAcknowledgedWrites, countRefusedWrites, countReplications} {
+	for _, name := range []string{countReads, countConflictReads, countAttachments, countAcknowledgedWrites, countRefusedWrites, countReplications, countDepartures} {
 		if f.counts[name] == 0 {
 			t.Errorf("the run had no %s", name)
 		}
@@ -128,8 +131,8 @@ func (f *fleet) compareReplicas(replicas []*replica) error {
 	return nil
 }
 
-// applyFilter tells, by document index, whether r must send the source's leaves. The source's
-// own feed of the channel decides only for a document that has a leaf outside the filter.
+// applyFilter tells, by document index, whether r must send the source's leaves. The source's own feed of the channel
+// must agree with the model, and decides only between concurrent reassignments.
 func (f *fleet) applyFilter(r replication, sourceLeaves *holdings) (isSent [documentCount]bool, err error) {
 	var feed struct {
 		Results []struct {
@@ -143,9 +146,15 @@ func (f *fleet) applyFilter(r replication, sourceLeaves *holdings) (isSent [docu
 	for _, row := range feed.Results {
 		isListed[row.ID] = true
 	}
-	for index, leaves := range sourceLeaves {
-		isSent[index] = r.target.receivesAll(leaves) || isListed[formatDocumentID(index)]
-	}
+	f.withLock(func() {
+		for index, leaves := range sourceLeaves {
+			isSent[index] = r.target.channel == "" || isListed[formatDocumentID(index)]
+			mustPass, mayPass := f.judgeFilter(r.target, index, leaves, false)
+			if mustPass = mustPass || r.target.receivesAll(leaves); err == nil && len(leaves) > 0 && (mustPass && !isSent[index] || !mayPass && isSent[index]) {
+				err = fmt.Errorf("wrong routing: channel %s of %v lists %s: %t, with the leaves %v", r.target.channel, r.source, formatDocumentID(index), isSent[index], leaves)
+			}
+		}
+	})
 	return isSent, err
 }
 

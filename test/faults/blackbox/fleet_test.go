@@ -45,6 +45,8 @@ type replica struct {
 	process  *process
 	database string
 	channel  string // the filter of every replication into it; empty on a hub
+	// isUnfiltered is set, under model.mutex, once the last check copies documents outside channel.
+	isUnfiltered bool
 	// held is nil while the disk is being replaced, and a new pointer afterwards. model.mutex guards its content.
 	held atomic.Pointer[holdings]
 }

@@ -26,6 +26,8 @@ type edit struct {
 	// model.mutex guards these.
 	revision  string // empty until a reply names it
 	isRefused bool
+	writer    *replica
+	routing   routingHistory
 }
 
 func (e *edit) String() string { return fmt.Sprintf("edit %d (%s)", e.index, e.revision) }
@@ -50,6 +52,7 @@ type model struct {
 	edits           []*edit
 	editsByRevision map[string]*edit
 	counts          map[string]int
+	routingEdits    [documentCount][]*edit
 }
 
 func (m *model) withLock(use func()) {

@@ -83,6 +83,7 @@ func (s *session) copyHoldings() *holdings {
 // recordLeaves requires s.mutex.
 func (s *session) recordLeaves(documentIndex int, leaves, required []*edit) {
 	s.checkLeaves(fmt.Sprint(s.replica, "/", formatDocumentID(documentIndex)), leaves, required)
+	s.checkDeparture(s.replica, documentIndex, leaves, s.held[documentIndex])
 	s.held[documentIndex] = mergeLeaves(s.held[documentIndex], leaves)
 	if len(leaves) > 0 && !isReassignable(documentIndex) && !s.replica.receivesCrew(getHomeCrew(documentIndex)) {
 		s.reportViolation("filter ignored", "%v holds %s", s.replica, formatDocumentID(documentIndex))
@@ -160,6 +161,8 @@ func (s *session) writeEdits(documents ...wireDocument) (isAcknowledged bool) {
 		for index := range documents {
 			e := s.edits[documents[index].EditIndex]
 			edits[index], isStale[index] = e, e.parent != nil && !slices.Contains(s.held[e.documentIndex], e.parent)
+			e.writer = s.replica
+			s.recordRouting(e, s.held[e.documentIndex])
 		}
 	})
 	results := make([]client.WriteResult, 1)
@@ -226,7 +229,8 @@ func (f *fleet) replicateOnce(runner *process, r replication) error {
 		}
 		for index, leaves := range sent {
 			// An edit that the leaves do not cover may have reached the source, and moved the document out of the filter.
-			if r.target.receivesAll(leaves) && len(frontier(leaves).ListUncovered(foreignEdits[index])) == 0 {
+			mustPass, _ := f.judgeFilter(r.target, index, leaves, true)
+			if mustPass || r.target.receivesAll(leaves) && len(frontier(leaves).ListUncovered(foreignEdits[index])) == 0 {
 				target.held[index] = mergeLeaves(target.held[index], leaves)
 			}
 		}
