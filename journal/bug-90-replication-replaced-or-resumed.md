@@ -6,6 +6,15 @@
 replication. A request under another user or credential name now gets 409. Adding the name to the id would have changed the ids that clients have stored,
 and broken a cancellation without credentials. Test: `TestContinuousReplicationIsNotReplacedByAnotherCredential`. Cost: to change the name, cancel first.
 
-**Open.** A block-level restore keeps the identity of the directory, so a replication that was cancelled after the snapshot runs again.
-`TestBlockRestoreDoesNotResumeACancelledReplication` is expected to fail. Untried: suspend it when the target has seen a later state of the source. If the target has seen
-nothing since the snapshot, no evidence exists.
+**Resumed.** A block-level restore keeps the identity of the directory, so a replication that was cancelled after the snapshot ran again. The evidence must be outside that disk.
+A stored request now has a nonce, a cancellation writes a local document with it to each remote endpoint, and a replication that finds it when it resumes is suspended.
+Suspending it whenever the target has seen a later state of the source was rejected: CouchDB and an idle target give no such evidence.
+
+A cancellation on a clone of the volume would suspend the original at its next start. So a running replication deletes its marker, within 5 minutes.
+
+**Tests.** `TestBlockRestoreDoesNotResumeACancelledReplication`, `TestCancellationOnACloneDoesNotSuspendTheRunningOriginal`.
+
+**Cost.** A cancellation waits up to 3 s for each remote endpoint, and leaves a local document there. One more request at each start, and every 5 minutes.
+
+**Left.** No evidence exists if the server was unreachable or refused the write, or if 0.3.0 stored the request: `TestBlockRestoreKeepsACancellationThatTheTargetMissed` is expected to fail.
+Two local databases return to the snapshot together.

@@ -275,3 +275,15 @@ func TestPushSendsAnAttachmentThatChangedUnderAnOldRevisionPosition(t *testing.T
 		t.Errorf("the requests are %q, expected each to have the new content", bodies)
 	}
 }
+
+func TestPushCountsAnEditedFailingDocumentOnce(t *testing.T) {
+	f := newFixture(t, true)
+	var revision revtree.RevisionID
+	for range 2 {
+		// The target validates the channels in the body.
+		revision = writeEdits(t, f.local, store.Edit{ID: "order", Parent: revision, Body: []byte(`{"channels":5}`)})
+		if statistics := f.replicate(); statistics.WriteFailures != 1 || len(statistics.Failures) != 1 {
+			t.Errorf("WriteFailures = %d with %+v, expected 1", statistics.WriteFailures, statistics.Failures)
+		}
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 )
 
@@ -82,6 +83,10 @@ func (r *recorder) recordResults(ctx context.Context, results <-chan *pageResult
 
 func (r *recorder) addResult(result *pageResult) {
 	statistics := &r.statistics
+	// The retry page and the feed both list a document that was edited after its failure.
+	result.failures = slices.DeleteFunc(result.failures, func(failure Failure) bool {
+		return slices.ContainsFunc(statistics.Failures, func(listed Failure) bool { return listed.ID == failure.ID && listed.Revision == failure.Revision })
+	})
 	statistics.DocumentsRead += int64(result.writtenCount + len(result.failures))
 	statistics.DocumentsWritten += int64(result.writtenCount)
 	statistics.PendingCount = result.pendingCount

@@ -11,7 +11,6 @@ import (
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/node/adhoc"
 	"github.com/portmere/coppice/internal/store"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -71,20 +70,26 @@ func TestContinuousReplicationIsNotReplacedByAnotherCredential(t *testing.T) {
 }
 
 // CouchDB's replicator ends the whole replication at a missing revision.
-func TestListedRevisionIsServedAfterAReassignment(t *testing.T) {
-	knownbug.ExpectFailure(t, 77, "the listed revision is missing")
+func TestCouchDBReplicatorCanSkipAReassignedDocument(t *testing.T) {
 	s := startTestServer(t)
 	crew, revision := s.withChannels("crew", "x"), s.put("/db/order", `{"channels":["x"]}`)
 	crew.get("/db/_changes").check("results.*.changes.*.rev", revision)
 	s.put("/db/order?rev="+revision, `{"channels":["y"]}`)
-	if body := crew.get(`/db/order?latest=true&open_revs=["`+revision+`"]`, "Accept", "application/json").body; strings.Contains(body, `"missing"`) {
-		t.Errorf("the listed revision is missing: %s", body)
+	readRevision := func(id, userAgent string) string {
+		return crew.get("/db/"+id+`?latest=true&open_revs=["`+revision+`"]`, "Accept", "multipart/mixed", "User-Agent", userAgent).body
+	}
+	for _, id := range []string{"order", "absent"} {
+		if body := readRevision(id, "CouchDB-Replicator/3.3.1"); strings.Contains(body, `"missing"`) || !strings.Contains(body, `"_id":"_local/`) {
+			t.Errorf("the replicator gets %s for %s, expected only a local document", body, id)
+		}
+		if body := readRevision(id, "curl"); !strings.Contains(body, `"missing"`) {
+			t.Errorf("another client gets %s for %s, expected a missing revision", body, id)
+		}
 	}
 }
 
 // A copy of an injected file system keeps the identity of the directory, as a block-level restore does.
 func TestBlockRestoreDoesNotResumeACancelledReplication(t *testing.T) {
-	knownbug.ExpectFailure(t, 90, "the cancelled replication has copied a later write")
 	target, disk := startTestServer(t), vfs.NewCrashableMem()
 	openSource := func(disk vfs.FS, id string) *node.Node {
 		source, err := node.Open(node.Options{Store: store.Options{Directory: "data", FS: disk}})
@@ -108,8 +113,15 @@ func TestBlockRestoreDoesNotResumeACancelledReplication(t *testing.T) {
 		return isCopied("later") || strings.Contains(restored.Tasks()[0].Error, "suspended")
 	})
 	if isCopied("later") {
-		t.Error("the cancelled replication has copied a later write")
+		t.Fatal("the cancelled replication has copied a later write")
 	}
+
+	// The cancellation does not concern a later request, also after a restart.
+	_, err = restored.Replications().Run(t.Context(), request)
+	require.NoError(t, err)
+	require.WaitUntil(t, "the repeated request runs", func() bool { return isCopied("later") })
+	openSource(snapshot.CrashClone(vfs.CrashCloneCfg{}), "last")
+	require.WaitUntil(t, "the repeated request resumes", func() bool { return isCopied("last") })
 }
 
 func writeDocument(t *testing.T, n *node.Node, id string) {

@@ -1,7 +1,9 @@
 package adhoc
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"reflect"
@@ -33,6 +35,8 @@ var (
 type storedReplication struct {
 	Request
 	DirectoryID int64 `json:"marker_time"`
+	// Nonce names the cancellation marker. A request that replaces a running one keeps it. It is empty up to 0.3.0.
+	Nonce string `json:"nonce"`
 }
 
 // addContinuousReplication stores request and starts it, unless the same request is running.
@@ -44,20 +48,24 @@ func (m *Manager) addContinuousReplication(ctx context.Context, request Request)
 		return err
 	}
 	defer m.lockConfiguration()()
-	// An empty filter differs from none.
-	encoded, err := json.Marshal(storedReplication{request, m.options.DirectoryID}, json.FormatNilSliceAsNull(true), json.FormatNilMapAsNull(true))
-	if err != nil {
-		return fmt.Errorf("%w: the replication request is not valid UTF-8", ErrInvalidRequest)
-	}
-	id := request.ID()
+	id, stored := request.ID(), storedReplication{request, m.options.DirectoryID, rand.Text()}
 	m.mutex.Lock()
 	running := m.replications[id]
 	m.mutex.Unlock()
-	if running != nil && !running.isSuspended && reflect.DeepEqual(running.request, request) {
-		return nil
+	isRunning := running != nil && !running.isSuspended.Load()
+	if isRunning && running.isVerified.Load() {
+		if reflect.DeepEqual(running.request, request) {
+			return nil
+		}
+		stored.Nonce = cmp.Or(running.nonce, stored.Nonce)
+	}
+	// An empty filter differs from none.
+	encoded, err := json.Marshal(stored, json.FormatNilSliceAsNull(true), json.FormatNilMapAsNull(true))
+	if err != nil {
+		return fmt.Errorf("%w: the replication request is not valid UTF-8", ErrInvalidRequest)
 	}
 	// A credential selects the documents, so only a new password or token of the same one replaces it.
-	if running != nil && !running.isSuspended && running.request.listCredentialNames() != request.listCredentialNames() {
+	if isRunning && running.request.listCredentialNames() != request.listCredentialNames() {
 		return ErrOtherCredential
 	}
 	if err := m.storeReplication(id, encoded); err != nil {
@@ -66,7 +74,7 @@ func (m *Manager) addContinuousReplication(ctx context.Context, request Request)
 	if running != nil {
 		running.stop(errReplaced)
 	}
-	m.startContinuousReplication(request)
+	m.startContinuousReplication(stored, false)
 	return nil
 }
 
@@ -96,7 +104,7 @@ func (m *Manager) Resume() error {
 		} else if stored.DirectoryID != m.options.DirectoryID {
 			m.addSuspendedReplication(stored.Request, errSuspended)
 		} else {
-			m.startContinuousReplication(stored.Request)
+			m.startContinuousReplication(stored, true)
 		}
 		return nil
 	})
@@ -106,15 +114,19 @@ func (m *Manager) Resume() error {
 func (m *Manager) addSuspendedReplication(request Request, cause error) {
 	m.options.Logger.Warn("continuous replication was not resumed", "source", request.Source.redact(), "target", request.Target.redact(), "error", cause)
 	ctx, r, unregister := m.registerReplication(m.options.Supervisor.Lifetime(), request)
-	r.isSuspended = true
+	r.isSuspended.Store(true)
 	r.update(func(task *tasks.Task) { task.RecordFailure(cause.Error()) })
 	context.AfterFunc(ctx, unregister)
 }
 
-func (m *Manager) startContinuousReplication(request Request) {
+func (m *Manager) startContinuousReplication(stored storedReplication, isResumed bool) {
+	request := stored.Request
 	ctx, r, unregister := m.registerReplication(m.options.Supervisor.Lifetime(), request)
+	r.nonce = stored.Nonce
+	r.isVerified.Store(!isResumed || len(r.listMarkedEndpoints()) == 0)
 	logger := m.options.Logger.With("source", request.Source.redact(), "target", request.Target.redact())
 	logger.Info("continuous replication started")
+	m.options.Supervisor.Go(func() { m.removeForeignMarkers(ctx, r) })
 	m.options.Supervisor.Go(func() {
 		defer unregister()
 		err := m.options.Supervisor.RunWheneverOnline(ctx, func(ctx context.Context) error { return m.runContinuousReplication(ctx, r) }, func() {})
@@ -135,7 +147,18 @@ func (m *Manager) startContinuousReplication(request Request) {
 // kind of server an endpoint is. A deleted local database ends the replication.
 func (m *Manager) runContinuousReplication(ctx context.Context, r *replication) error {
 	for {
-		err := m.runReplication(ctx, r)
+		var err error
+		if !r.isVerified.Load() {
+			err = m.checkCancellation(ctx, r)
+		}
+		if errors.Is(err, errCancelledEarlier) {
+			r.isSuspended.Store(true)
+			r.update(func(task *tasks.Task) { task.RecordFailure(err.Error()) })
+			<-ctx.Done()
+		} else if err == nil {
+			r.isVerified.Store(true)
+			err = m.runReplication(ctx, r)
+		}
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}

@@ -110,27 +110,27 @@ func (m *Manager) probeServer(ctx context.Context, e *resolvedEndpoint, create b
 		} `json:"vendor"`
 	}
 	// A proxy may expose only the database; it is then treated as CouchDB.
-	if err := m.callServer(ctx, e, http.MethodGet, "", &welcome); err != nil && !replicate.IsRefusal(err) {
+	if err := m.callServer(ctx, e, http.MethodGet, "", "", &welcome); err != nil && !replicate.IsRefusal(err) {
 		return false, err
 	}
 	e.isCoppice = welcome.Vendor.Name == "Coppice"
-	err = m.callServer(ctx, e, http.MethodGet, escapedName, new(struct{}))
+	err = m.callServer(ctx, e, http.MethodGet, escapedName, "", new(struct{}))
 	if create && remote.GetStatusCode(err) == http.StatusNotFound {
-		if err = m.callServer(ctx, e, http.MethodPut, escapedName, new(struct{})); remote.GetStatusCode(err) == http.StatusPreconditionFailed {
+		if err = m.callServer(ctx, e, http.MethodPut, escapedName, "", new(struct{})); remote.GetStatusCode(err) == http.StatusPreconditionFailed {
 			err = nil
 		}
 	}
 	return welcome.Instance == m.options.InstanceID, err
 }
 
-func (m *Manager) callServer(ctx context.Context, e *resolvedEndpoint, method, escapedPath string, reply any) error {
+func (m *Manager) callServer(ctx context.Context, e *resolvedEndpoint, method, escapedPath, body string, reply any) error {
 	address, header, err := remote.SplitCredentials(e.serverURL, e.Headers)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, method, address+"/"+escapedPath, http.NoBody)
+	request, err := http.NewRequestWithContext(ctx, method, address+"/"+escapedPath, strings.NewReader(body))
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/portmere/coppice/internal/auth"
@@ -79,8 +80,10 @@ type replication struct {
 	request Request
 	cancel  context.CancelCauseFunc
 	done    chan struct{}
-	// isSuspended is guarded by Manager.configurationMutex.
-	isSuspended bool
+	// nonce is that of the storedReplication. It is set before a continuous replication starts.
+	nonce string
+	// isVerified tells that no endpoint has the cancellation marker of nonce.
+	isSuspended, isVerified atomic.Bool
 
 	mutex sync.Mutex
 	task  tasks.Task
@@ -167,6 +170,7 @@ func (m *Manager) Cancel(id string) error {
 			}
 		}
 		r.stop(errCancelled)
+		m.markCancellation(r)
 	}
 	return nil
 }
