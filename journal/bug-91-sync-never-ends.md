@@ -12,4 +12,5 @@
 
 **Cost.** None was measured.
 
-**Left.** A truncated list proves nothing of the ids after its end, so the push can still last until the photos stop. No Go test shows that case.
+**A truncated list** proves nothing of the ids after its end, so the push still lasted until the photos stopped. Once such a hub's checkpoint has passed the feed as it was at the call,
+later sessions of that sync offer nothing more, and its list shrinks. Test: `TestPushToAnOlderHubReturnsBehindATruncatedList`. The later edits wait for the next sync.

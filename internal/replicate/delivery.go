@@ -1,12 +1,14 @@
 package replicate
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/store"
 )
 
 // No session settles while attachments or large documents keep arriving. So completeness is a
@@ -78,9 +80,12 @@ type deliveryTracker struct {
 	delivered feedEnd
 	// deliveryCount counts the distinct positions that delivered has had.
 	deliveryCount int
+	// firstThrough is the first feed end, or 0.
+	firstThrough uint64
 }
 
 func (t *deliveryTracker) recordFeedEnd(through uint64, endTime time.Time) {
+	t.firstThrough = cmp.Or(t.firstThrough, through)
 	t.awaited = append(t.awaited[:min(len(t.awaited), 1)], feedEnd{through, endTime})
 }
 
@@ -176,6 +181,21 @@ func (d *deliveries) followTransfers(m *protocol.Acknowledgement) *protocol.Deli
 		return nil
 	}
 	return &protocol.Delivery{Through: w.deliveredThrough, RefusedCount: uint64(len(m.Deferred) - len(ids))}
+}
+
+// findFinalPosition returns the position of cursors if a one-shot push need offer nothing after it, and otherwise 0.
+// A peer without CapabilityDelivery shows no progress while its list of transfers is truncated, so that list must not keep growing.
+func (s *session) findFinalPosition(cursors []store.Cursor) uint64 {
+	if !s.isClient || s.local.Continuous || s.hasCapability(protocol.CapabilityDelivery) || len(cursors) == 0 {
+		return 0
+	}
+	position := slices.MinFunc(cursors, func(a, b store.Cursor) int { return cmp.Compare(a.After, b.After) }).After
+	s.deliveries.mutex.Lock()
+	defer s.deliveries.mutex.Unlock()
+	if first := s.deliveries.push.firstThrough; first == 0 || position < first {
+		return 0
+	}
+	return position
 }
 
 // selectDeliveries runs when the peer's Hello has arrived. Positions are valid within one epoch.

@@ -29,6 +29,8 @@ type feedScanner struct {
 	cursors []store.Cursor
 	handle  *store.Handle
 	watcher *store.Follower
+	// finalPosition, unless 0, stands for the end of the feed; see findFinalPosition.
+	finalPosition uint64
 	// scanNeeded tells that the feed may hold entries after cursors.
 	scanNeeded bool
 	// scanTimer, if not nil, sets scanNeeded when the scan limiter's delay after scanTime has passed.
@@ -64,7 +66,7 @@ func (f *feedScanner) handleSubscribe(m *protocol.Subscribe) {
 		origin := f.options.Handle.Access().DeriveOrigin(epoch.ID)
 		f.peerOrigins, f.amendedOrigins = append(f.peerOrigins, origin), append(f.amendedOrigins, store.DeriveAmendedOrigin(origin))
 	}
-	f.handle = f.options.Handle
+	f.handle, f.finalPosition = f.options.Handle, f.findFinalPosition(f.cursors)
 	if omitsPastRemovals(f.peer, f.cursors) {
 		f.handle = f.handle.WithoutPastRemovals(f.peer.GetCurrentEpochID())
 	}
@@ -261,6 +263,9 @@ func (f *feedScanner) countUnscannedOffers(ctx context.Context) error {
 
 // readNextPage is scanPage for f.cursors. A session that keeps up with the feed needs neither a slot nor the engine.
 func (f *feedScanner) readNextPage(ctx context.Context) (_ store.Page, isRecent bool, _ error) {
+	if f.finalPosition > 0 {
+		return store.Page{Through: f.finalPosition, HighWatermark: f.finalPosition, Complete: true}, false, nil
+	}
 	if f.watcher != nil {
 		if page, isTaken := f.watcher.TakePage(f.cursors, f.engine.tuning.PageOffers); isTaken {
 			advanceCursors(f.cursors, page.Through)
