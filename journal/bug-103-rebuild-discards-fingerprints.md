@@ -11,4 +11,4 @@ be later than the page.
 
 **Cost.** One lookup for each page in a rebuild.
 
-**Left.** A node with a replaced disk starts without fingerprints, because sync does not carry them.
+A hub with a replaced disk gets the fingerprints from its peer; see [bug 26](bug-26-evicted-fingerprint.md).

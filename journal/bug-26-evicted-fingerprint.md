@@ -18,4 +18,12 @@ A failed read of a page also counted as "no fingerprint" (part of bug 36). It no
 **Cost.** Up to 140 KB for each branch of a hot document. By calculation, 40,000 documents at 300 edits a day take 2.1 GB after three weeks, and level off at 5.6 GB.
 Past generation 16,384, every 64th edit scans the document's pages.
 
-**Left.** Fingerprints are not replicated, so a replaced disk has only those of later prunings.
+**Fingerprints that no hub had.** The tester who checks histories let a cut-off depot prune the identical edit, hand the order over and drop it, which deleted the only fingerprint.
+A hub with a replaced disk had none either ([bug 103](bug-103-rebuild-discards-fingerprints.md)). A hub now refuses a server's transfer if a new leaf's path starts at an id that it does not know,
+and requests it again with the sender's fingerprints. They also discard a leaf that the hub already holds. The sender cannot decide this: a sketch does not show the receiver's leaves.
+Keeping the fingerprints with the eviction marker was rejected on paper: a node without a state cannot tell the hub that a dot is superseded.
+Tests: `TestHubGetsTheFingerprintsOfAnotherServer`, `TestSendersFingerprintDiscardsALocalLeaf`.
+Cost: a capability. Such a document travels twice, with up to 2 MiB of fingerprints. By calculation a replaced hub fetches up to 6 GB more for 40,000 hot documents; that was not timed.
+
+**Left.** After 16,384 later edits the fingerprint is gone: `TestIdenticalEditIsRecognizedAfterAnyNumberOfEdits` is expected to fail. No bounded record can do better. The two copies share only
+their id, and a node that has forgotten it cannot tell it from a real offline edit, which it must keep. Ids that only a tablet, or a server of 0.3.0 or earlier, has pruned reach no hub.

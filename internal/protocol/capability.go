@@ -47,6 +47,8 @@ const (
 	CapabilitySoughtLength
 	// CapabilityPendingCounts adds Acknowledgement.PendingCount, and Notice.UnlistedPendingCount and OmitsHashes.
 	CapabilityPendingCounts
+	// CapabilityFingerprints adds the have set that asks for fingerprints, and the transfer that has them.
+	CapabilityFingerprints
 	capabilityLimit
 )
 

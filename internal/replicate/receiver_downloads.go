@@ -304,7 +304,7 @@ func (m *downloadManager) finishDocument(id string) {
 // The record includes a large have set, whose parts must stay the same while the document changes here.
 func (m *downloadManager) queueStateFetch(d *download, haveSet []byte, length int64) {
 	key, request := m.staging.buildPeerKey(d.id, haveSetItemName), stagedItem{itemHeader: itemHeader{Length: uint64(max(length, int64(len(haveSet)), 1))}}
-	if len(haveSet) > maxInlineHaveSetBytes || m.retries.attempts[d.id].staged != nil {
+	if len(haveSet) > maxInlineHaveSetBytes || m.retries.attempts[d.id].staged != nil || revtree.RequestsFingerprints(haveSet) {
 		request.content = haveSet
 	}
 	if stored := m.readItem(key); stored.Length != request.Length || len(stored.content) < len(request.content) {

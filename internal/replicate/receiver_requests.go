@@ -319,6 +319,9 @@ func (q *requestQueue) requestByID(ctx context.Context, template pendingRequest,
 		if previous.staged != nil {
 			haveSet = revtree.AppendStagedHaveSet(nil, haveSet, previous.staged)
 		}
+		if q.retries.needsFingerprints(id) {
+			haveSet = revtree.AppendFingerprintHaveSet(nil, haveSet)
+		}
 		items[i] = protocol.RequestItem{ID: id, HaveSet: haveSet}
 	}
 	q.queueRequests(template, items)

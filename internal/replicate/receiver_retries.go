@@ -74,7 +74,8 @@ type retryQueue struct {
 type attempt struct {
 	count, staleHaveSetCount int
 	// staged covers the leaves whose bodies have been staged.
-	staged revtree.VersionVector
+	staged            revtree.VersionVector
+	needsFingerprints bool
 }
 
 // resumeRound continues the round of an interrupted session. It returns the documents whose downloads can continue.
@@ -226,6 +227,8 @@ func (q *retryQueue) deferDocument(id string) {
 
 func (q *retryQueue) handleRefusal(id string, err error) {
 	switch previous := q.checkpoint.deferred[id]; {
+	case errors.Is(err, revtree.ErrFingerprintsOmitted):
+		q.retryNow(id, reasonStaleHaveSet, func(a *attempt) { a.needsFingerprints = true })
 	case errors.Is(err, revtree.ErrStaleHaveSet):
 		q.retryNow(id, reasonStaleHaveSet, func(a *attempt) { a.staleHaveSetCount++ })
 	case errors.Is(err, store.ErrForbidden) && q.attempts[id].count == 0 && (previous == "" || previous == reasonIncomplete):
@@ -244,6 +247,12 @@ func (q *retryQueue) needsLeafHaveSet(id string) bool {
 		return q.checkpoint.deferred[id] == reasonStaleHaveSet
 	}
 	return current.staleHaveSetCount > 1 || current.staleHaveSetCount > 0 && q.hasUpstreamPeer()
+}
+
+// needsFingerprints tells that a transfer of id has lacked them, or may have in an earlier session.
+func (q *retryQueue) needsFingerprints(id string) bool {
+	current, hasAttempt := q.attempts[id]
+	return current.needsFingerprints || !hasAttempt && q.checkpoint.deferred[id] == reasonStaleHaveSet && q.requiresFingerprints()
 }
 
 // refuseDocument sets a document aside until the next round of retries.

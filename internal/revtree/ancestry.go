@@ -14,9 +14,8 @@ type Ancestry struct {
 	// IsPruned tells that a path of the document is incomplete.
 	IsPruned bool `json:"pruned,omitzero"`
 	// WriterEntries is the result of AppendVersionVector, without the reserved entries.
-	WriterEntries []byte `json:"writers"`
-	// Fingerprints has the little-endian fingerprints of each block of generations, by its first generation.
-	Fingerprints map[uint64][]byte `json:"fingerprints,omitempty"`
+	WriterEntries []byte            `json:"writers"`
+	Fingerprints  FingerprintBlocks `json:"fingerprints,omitempty"`
 }
 
 // ExportAncestry returns the ancestry to export with leaf, without fingerprints, or nil.

@@ -37,6 +37,9 @@ type Options struct {
 	// WasPruned, if set, reports whether id is known to have had a descendant. It
 	// is called for a revision that would otherwise become a conflict, and to find a tombstone's fork.
 	WasPruned func(id RevisionID) bool
+	// RequiresFingerprints, with WasPruned, refuses a transfer that leaves a gap in the known ids and has no
+	// fingerprints. Those that it has discard local leaves, and are passed to OnPrune.
+	RequiresFingerprints bool
 	// OnPrune, if set, receives the generation and fingerprint of each superseded
 	// id that leaves a path. Another path may still hold that id.
 	OnPrune func(generation, fingerprint uint64)

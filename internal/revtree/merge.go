@@ -35,6 +35,9 @@ func (s *State) MergeTransfer(transfer *Transfer, options Options) (Result, erro
 	}
 	m := merger{state: s, options: options, versionVector: transfer.versionVector, channelHistory: transfer.channelHistory}
 	m.incoming, m.isListing = slices.Clone(transfer.branches), transfer.kind == transferListing
+	if options.RequiresFingerprints {
+		m.senderFingerprints = transfer.fingerprints
+	}
 	if transfer.answersSketch() {
 		var err error
 		if m.difference, err = s.newDifferenceView(transfer); err != nil {
@@ -61,6 +64,9 @@ type merger struct {
 	isWrite        bool            // incoming is one revision without dots
 	isListing      bool            // incoming has no paths, and is admitted but never applied
 
+	// senderFingerprints is nil unless Options.RequiresFingerprints is set and the transfer has them.
+	senderFingerprints FingerprintBlocks
+
 	verifier   counterVerifier
 	decided    []*branch // the local branches whose outcome is not outcomeUndecided
 	duplicates []duplicate
@@ -81,6 +87,12 @@ func (m *merger) run() (Result, error) {
 	}
 	if m.isListing {
 		return Result{}, ErrPathsOmitted
+	}
+	if m.lacksFingerprints() {
+		return Result{}, ErrFingerprintsOmitted
+	}
+	if m.options.OnPrune != nil {
+		m.senderFingerprints.Visit(m.options.OnPrune)
 	}
 	previousSum := s.elementSum
 	m.applyChanges()
@@ -105,6 +117,7 @@ func (m *merger) decideOutcomes() {
 		return !s.versionVector.Covers(entry) && classifyCounter(m.options.DocumentID, entry) == counterInvalid
 	})
 	m.markSuperseded()
+	m.markPrunedBySender()
 	m.decideIncoming()
 	m.decideLocal()
 	m.reissueCovered()

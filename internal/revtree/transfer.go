@@ -14,12 +14,14 @@ import (
 //	transferRefused: nothing; the states differ by more than a sketch can list
 //	transferListing: transferWhole without any body or ancestor; it only names the bodies to stage
 //	transferConditional: a digest and a transferWhole; never sent, see AppendConditionalTransfer
+//	transferFingerprints: FingerprintBlocks and a transfer of another kind
 const (
 	transferWhole = iota
 	transferDifference
 	transferRefused
 	transferListing
 	transferConditional
+	transferFingerprints
 )
 
 // DefaultMaxPathBytes holds 20,000 disjoint paths of 100 ids.
@@ -52,6 +54,8 @@ type Transfer struct {
 
 	isConditional  bool
 	expectedDigest Digest
+	// fingerprints is nil unless the have set asked for them.
+	fingerprints FingerprintBlocks
 }
 
 func (t *Transfer) answersSketch() bool {
@@ -201,6 +205,10 @@ func limitPaths(leaves []outgoingLeaf, maxBytes int) {
 func DecodeTransfer(data []byte) (*Transfer, error) {
 	d := newDecoder(data)
 	transfer := &Transfer{kind: d.ReadUint8()}
+	if transfer.kind == transferFingerprints {
+		transfer.fingerprints = d.readFingerprintBlocks()
+		transfer.kind = d.ReadUint8()
+	}
 	if transfer.kind == transferConditional {
 		transfer.isConditional, transfer.expectedDigest = true, Digest(d.ReadUint64())
 		transfer.kind = d.ReadUint8()

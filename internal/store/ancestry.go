@@ -19,22 +19,26 @@ func (d *Document) ExportAncestry(leaf *revtree.Leaf) (*revtree.Ancestry, error)
 	if ancestry == nil || !ancestry.IsPruned {
 		return ancestry, nil
 	}
-	blocks := map[uint64][]byte{}
-	prefix := d.database.space.AppendScopedKey(nil, layout.KindFingerprints, d.ID, "")
 	err := d.database.read(func(r *reader) error {
 		header, err := r.readHeader(d.ID)
-		if err != nil {
-			return err
+		if err == nil {
+			// A page that a write after d has extended may name revisions that d.State does not supersede.
+			ancestry.Fingerprints, err = r.readFingerprintBlocks(d.ID, func(pageSequence uint64) bool { return header.Sequence == d.Sequence || pageSequence < d.Sequence })
 		}
-		return r.scan(kv.NewPrefixRange(prefix), func(key, value []byte) error {
-			if _, err := layout.VerifyChecksum(value); err == nil && len(value) >= pageHeaderBytes &&
-				// A page that a write after d has extended may name revisions that d.State does not supersede.
-				(header.Sequence == d.Sequence || decodePageSequence(value) < d.Sequence) {
-				block, _ := binary.Uvarint(key[len(prefix):])
-				blocks[block*blockGenerations] = append(blocks[block*blockGenerations], value[pageHeaderBytes:]...)
-			}
-			return nil
-		})
+		return err
+	})
+	return ancestry, err
+}
+
+// readFingerprintBlocks returns the latest maxExportedFingerprintBytes of the pages of id that isIncluded accepts.
+func (r *reader) readFingerprintBlocks(id string, isIncluded func(pageSequence uint64) bool) (revtree.FingerprintBlocks, error) {
+	blocks, prefix := revtree.FingerprintBlocks{}, r.database.space.AppendScopedKey(nil, layout.KindFingerprints, id, "")
+	err := r.scan(kv.NewPrefixRange(prefix), func(key, value []byte) error {
+		if _, err := layout.VerifyChecksum(value); err == nil && len(value) >= pageHeaderBytes && isIncluded(decodePageSequence(value)) {
+			block, _ := binary.Uvarint(key[len(prefix):])
+			blocks[block*blockGenerations] = append(blocks[block*blockGenerations], value[pageHeaderBytes:]...)
+		}
+		return nil
 	})
 	byteCount := 0
 	for _, generation := range slices.Backward(slices.Sorted(maps.Keys(blocks))) {
@@ -42,8 +46,21 @@ func (d *Document) ExportAncestry(leaf *revtree.Leaf) (*revtree.Ancestry, error)
 			delete(blocks, generation)
 		}
 	}
-	ancestry.Fingerprints = blocks
-	return ancestry, err
+	return blocks, err
+}
+
+// buildRequestedTransfer is buildTransfer with the fingerprints of the same snapshot, if request asks for them.
+func (s *transferSource) buildRequestedTransfer(r *reader, request *TransferRequest, pointer *layout.Header) (Transfer, error) {
+	transfer, err := s.buildTransfer(r, request, pointer)
+	if err != nil || transfer.Data == nil || !revtree.RequestsFingerprints(request.HaveSet) {
+		return transfer, err
+	}
+	var blocks revtree.FingerprintBlocks
+	if pointer.IsHeld() && s.handle.read.MeetsCurrentChannels(pointer.Channels) {
+		blocks, err = r.readFingerprintBlocks(request.ID, func(uint64) bool { return true })
+	}
+	transfer.Data, transfer.IsOwned = revtree.AppendFingerprintTransfer(nil, transfer.Data, blocks), true
+	return transfer, err
 }
 
 // mergeAncestry adds the fingerprints of ancestry to c. If c contains all of its leaves, it also adds its version
@@ -59,9 +76,5 @@ func (t *transaction) mergeAncestry(c *change, ancestry *revtree.Ancestry, write
 	if t.database.fingerprints.getBudget() == 0 {
 		return
 	}
-	for _, generation := range slices.Sorted(maps.Keys(ancestry.Fingerprints)) {
-		for encoded := range slices.Chunk(ancestry.Fingerprints[generation], 8) {
-			c.addFingerprint(generation, binary.LittleEndian.Uint64(encoded))
-		}
-	}
+	ancestry.Fingerprints.Visit(c.addFingerprint)
 }

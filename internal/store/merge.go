@@ -111,6 +111,7 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 		return admitter.admitReceivedLeaves(added, batch.FromUpstream, includesHeldBlobs)
 	})
 	options.LoadContent, options.RepeatsSketch = admitter.loadContent, !batch.FromUpstream
+	options.RequiresFingerprints = batch.RequiresFingerprints && (h.isTrusted() || h.access.Tier != TierDevice)
 	// A node that only forwards the document leaves this to its upstream: it would drop its dot with
 	// the state, and add another at the sender's next push.
 	if !h.trustsLeaves() && len(removedVersionVector) == 0 && t.isInSubscription(c, transfer) {

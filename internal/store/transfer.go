@@ -170,7 +170,7 @@ func (s *transferSource) describeRecord(stored *layout.Record, sequence uint64) 
 func (s *transferSource) readTransfer(r *reader, request *TransferRequest) (transfer Transfer, err error) {
 	d := s.handle.database
 	mayHoldDiscardedEdit := len(request.HaveSet) > 0 && len(d.refetches.find(request.ID).discarded) > 0
-	if request.Sequence != 0 && request.Sequence <= d.DurableSequence() && !mayHoldDiscardedEdit {
+	if request.Sequence != 0 && request.Sequence <= d.DurableSequence() && !mayHoldDiscardedEdit && !revtree.RequestsFingerprints(request.HaveSet) {
 		stored, found := r.findAdjacentRecord(request.ID, uint32(request.LocalityKey), request.Sequence)
 		if found && s.isPlainRecord(&stored) {
 			transfer = s.describeRecord(&stored, request.Sequence)
@@ -184,10 +184,10 @@ func (s *transferSource) readTransfer(r *reader, request *TransferRequest) (tran
 		err = d.waitForSequence(pointer.Sequence)
 	}
 	if err == nil && pointer.Flags&layout.FlagWide == 0 {
-		transfer, err = s.buildTransfer(r, request, &pointer)
+		transfer, err = s.buildRequestedTransfer(r, request, &pointer)
 	} else if err == nil {
 		err = d.readLocked(request.ID, func(r *reader, pointer *layout.Header) (err error) {
-			transfer, err = s.buildTransfer(r, request, pointer)
+			transfer, err = s.buildRequestedTransfer(r, request, pointer)
 			return err
 		})
 	}

@@ -287,6 +287,8 @@ type MergeBatch struct {
 	FromUpstream bool
 	// LeavesAttachments, with FromUpstream, merges leaves without the content that the database lacks. A hub ignores it.
 	LeavesAttachments bool
+	// RequiresFingerprints is that of revtree.Options. It is ignored for a device.
+	RequiresFingerprints bool
 	// FromOldDevice and FromOldServer are residency.Link.IsOldDevice and IsOldServer.
 	FromOldDevice, FromOldServer bool
 	// FromDepot is residency.Link.IsSenderDepot.

@@ -1,0 +1,74 @@
+package node_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/knownbug"
+	"github.com/portmere/coppice/test/require"
+)
+
+// editPastIdenticalRevision makes generation 2 of "order" on the tablet and on server, which extends it to lastGeneration.
+func (f *resumeFixture) editPastIdenticalRevision(server *member, lastGeneration, tombstoneCount int) {
+	require.NoError(f.t, server.getDatabase().SetRevsLimit(10))
+	edit := func(m *member, generation int) {
+		f.writeEdits(m, store.Edit{ID: "order", Body: fmt.Appendf(nil, `{"channels":["crew"],"n":%d}`, generation)})
+	}
+	edit(f.tablet, 1)
+	edit(f.tablet, 2)
+	edit(server, 1)
+	if tombstoneCount > 0 {
+		server.addTombstones("order", tombstoneCount)
+		server.sync()
+	}
+	for generation := 2; generation <= lastGeneration; generation++ {
+		edit(server, generation)
+	}
+}
+
+// The server that has pruned the identical edit never meets it, as after a drop or the loss of its disk.
+func TestHubGetsTheFingerprintsOfAnotherServer(t *testing.T) {
+	for _, role := range []node.Role{node.RoleDepot, node.RoleHub} {
+		for _, scenario := range []string{"narrow", "wide", "short connections"} {
+			t.Run(fmt.Sprint(role, "/", scenario), func(t *testing.T) {
+				runResumeTest(t, func(f *resumeFixture) {
+					server := f.add("server", role, node.Link{Upstreams: buildURLs("hub"), Manual: true})
+					lastGeneration, tombstoneCount := 32, 0
+					switch scenario {
+					case "wide":
+						tombstoneCount = 17
+					case "short connections":
+						lastGeneration = 6000
+					}
+					f.editPastIdenticalRevision(server, lastGeneration, tombstoneCount)
+					tablet := f.tablet
+					if f.tablet = server; scenario == "short connections" {
+						f.useSlowLink(connectionBudgetBytes)
+					}
+					_, err := f.syncFor(time.Hour, nil)
+					require.NoError(t, err)
+					server.stop()
+					f.link.Store(nil)
+					tablet.sync()
+					for _, m := range []*member{f.hub, tablet} {
+						if leaves := m.listLeaves("order"); len(leaves) != 1+tombstoneCount || leaves[0].Generation() != uint64(lastGeneration) {
+							t.Errorf("%s holds %v, expected one live leaf of generation %d", m.name, leaves, lastGeneration)
+						}
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestIdenticalEditIsRecognizedAfterAnyNumberOfEdits(t *testing.T) {
+	knownbug.ExpectFailure(t, 26, "hub holds generations [16500 2]")
+	runResumeTest(t, func(f *resumeFixture) {
+		f.editPastIdenticalRevision(f.hub, 16_500, 0)
+		f.tablet.sync()
+		f.hub.requireGenerations("order", 16_500)
+	})
+}

@@ -1,0 +1,98 @@
+package revtree
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// A receiver that misses the ids below a path asks for the sender's fingerprints, which then precede the transfer.
+// See journal/bug-26-evicted-fingerprint.md.
+
+// ErrFingerprintsOmitted reports a transfer that Options.RequiresFingerprints refuses. The receiver
+// requests the document again with AppendFingerprintHaveSet.
+var ErrFingerprintsOmitted = fmt.Errorf("%w: the transfer omits the fingerprints of its pruned ids", ErrStaleHaveSet)
+
+// FingerprintBlocks has the little-endian fingerprints of each block of generations, by its first generation.
+type FingerprintBlocks map[uint64][]byte
+
+// AppendFingerprintHaveSet appends a have set that describes what encodedHaveSet describes, and also asks for fingerprints.
+func AppendFingerprintHaveSet(dst, encodedHaveSet []byte) []byte {
+	return append(append(dst, haveSetFingerprints), encodedHaveSet...)
+}
+
+// RequestsFingerprints reports whether encodedHaveSet is a result of AppendFingerprintHaveSet.
+func RequestsFingerprints(encodedHaveSet []byte) bool {
+	return len(encodedHaveSet) > 0 && encodedHaveSet[0] == haveSetFingerprints
+}
+
+// AppendFingerprintTransfer appends encodedTransfer with blocks, each of whose ids must have a descendant in that state.
+func AppendFingerprintTransfer(dst, encodedTransfer []byte, blocks FingerprintBlocks) []byte {
+	dst = binary.AppendUvarint(append(dst, transferFingerprints), uint64(len(blocks)))
+	for _, generation := range slices.Sorted(maps.Keys(blocks)) {
+		encoded := blocks[generation]
+		dst = append(binary.AppendUvarint(binary.AppendUvarint(dst, generation), uint64(len(encoded)/8)), encoded[:len(encoded)/8*8]...)
+	}
+	return append(dst, encodedTransfer...)
+}
+
+func (d *decoder) readFingerprintBlocks() FingerprintBlocks {
+	const maxCount = 1 << 20
+	blocks, remainingCount := FingerprintBlocks{}, maxCount
+	for range d.readCount("fingerprint block", maxCount, 2) {
+		generation, count := d.ReadUvarint(), d.readCount("fingerprint", remainingCount, 8)
+		blocks[generation], remainingCount = d.ReadBytes(8*uint64(count)), remainingCount-count
+	}
+	return blocks
+}
+
+// Visit calls visit with the first generation of each block and each of its fingerprints, in a defined order.
+func (f FingerprintBlocks) Visit(visit func(generation, fingerprint uint64)) {
+	for _, generation := range slices.Sorted(maps.Keys(f)) {
+		for encoded := range slices.Chunk(f[generation], 8) {
+			visit(generation, binary.LittleEndian.Uint64(encoded))
+		}
+	}
+}
+
+// markPrunedBySender discards the local leaves that the sender has pruned. The descendant is among the incoming leaves.
+func (m *merger) markPrunedBySender() {
+	if len(m.senderFingerprints) == 0 || len(m.incoming) == 0 {
+		return
+	}
+	candidates := make(map[uint64]*branch)
+	for _, b := range m.state.branches {
+		if b.ID.generation < m.incoming[0].ID.generation {
+			candidates[b.ID.Fingerprint()] = b
+		}
+	}
+	m.senderFingerprints.Visit(func(_, fingerprint uint64) {
+		// A sender may hold a leaf that it has pruned, if that returned while it kept no fingerprints.
+		if b := candidates[fingerprint]; b != nil && m.findIncoming(b.ID) == nil && (m.difference == nil || slices.Contains(m.difference.unsharedBranches, b)) {
+			m.setLocalOutcome(b, outcomeSuperseded)
+		}
+	})
+}
+
+// lacksFingerprints reports whether the path of an added leaf starts above ids that this node has never seen.
+// A leaf without a path is usually an imported one, whose sender has not seen them either.
+func (m *merger) lacksFingerprints() bool {
+	if !m.options.RequiresFingerprints || m.senderFingerprints != nil || m.options.WasPruned == nil {
+		return false
+	}
+	for index := range m.incoming {
+		b := &m.incoming[index]
+		if !b.isAdded() || b.ancestors.count == 0 || b.getPath().getRootGeneration() == 1 {
+			continue
+		}
+		root := b.getPath().getRoot()
+		isParent := func(local *branch) bool { return local.isRemoved() && local.ID.generation+1 == root.generation }
+		// A losing tombstone starts on the path of another leaf, which is checked instead.
+		isFork := b.Deleted && index > 0 && m.incoming[0].getPath().hasAncestor(root)
+		if !isFork && !m.state.Contains(root) && !slices.ContainsFunc(m.decided, isParent) && !m.options.WasPruned(root) {
+			return true
+		}
+	}
+	return false
+}
