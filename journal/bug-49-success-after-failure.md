@@ -15,6 +15,7 @@ command prints. The restore fails with exit code 2.
 
 **Second fix.** Backups failed until the document with the lost attachment was written again. Once its alarm is acknowledged, a backup now writes a missing marker instead of the content, and logs that.
 The restored node reports the attachment as missing, and asks its clients for it. `TestAcknowledgedLossRaisesTheAlarmAgain` expected the failure, and now expects this.
+A review found that this also excused a later loss in the same document. Only the references that a failed backup has recorded now count: `TestAcknowledgementCoversNoLaterLoss`.
 
 **Left.** `export` fails while content is missing: a stub cannot be imported, and a line without it would remove the attachment. Stock peers do not get that document, because they would delete their copy.
 `TestListingWithAttachmentsOutlastsMissingContent` is expected to fail.

@@ -83,6 +83,19 @@ func (q *fetchQueue) requeueBusyFetches() {
 	q.busy, q.busyTimer = nil, nil
 }
 
+// requeueFetchesAfter requeues the busy fetches of the content that finished has received. After a failure it
+// requeues only one, which makes the others busy again.
+func (q *fetchQueue) requeueFetchesAfter(finished *fetch) {
+	hasRequeued := false
+	q.busy = slices.DeleteFunc(q.busy, func(f *fetch) bool {
+		if f.attachment.SHA256 != finished.attachment.SHA256 || hasRequeued && finished.failure != nil {
+			return false
+		}
+		q.streams[f.stream].queued, hasRequeued = append(q.streams[f.stream].queued, f), true
+		return true
+	})
+}
+
 func (q *fetchQueue) queueFetch(f *fetch, length int64) {
 	if q.canResume() {
 		f.stream = min(smallStream+uint64(bits.Len64(uint64(length)>>13)+2)/3, protocol.StreamCount-1)
@@ -197,7 +210,7 @@ func (q *fetchQueue) handleChunk(ctx context.Context, chunk *protocol.Chunk) err
 		f.failure = f.commitUpload()
 	}
 	q.finishFetch(f)
-	q.requeueBusyFetches() // The finished fetch may be the one that made an attachment busy.
+	q.requeueFetchesAfter(f)
 	return nil
 }
 
@@ -236,7 +249,7 @@ func (q *fetchQueue) hasBackgroundFetches() bool {
 func (q *fetchQueue) finishBackgroundFetch(f *fetch) {
 	q.streams[f.stream].backgroundCount--
 	q.finishFetch(f)
-	q.requeueBusyFetches()
+	q.requeueFetchesAfter(f)
 }
 
 func (q *fetchQueue) storeChunk(ctx context.Context, f *fetch, chunk *protocol.Chunk) error {

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -69,6 +68,9 @@ func (s *Store) streamBackup(ctx context.Context, destination io.Writer, holdNam
 	}
 	ctx, cancel := g.engine.Closing.BindContext(ctx)
 	defer cancel()
+	for _, d := range g.databases {
+		d.forgetRepairedLosses()
+	}
 	if _, err := io.WriteString(destination, backupMagic); err != nil {
 		return err
 	}
@@ -86,6 +88,9 @@ func (s *Store) streamBackup(ctx context.Context, destination io.Writer, holdNam
 	<-finished
 	if errors.Is(err, ErrCorruption) || errors.Is(err, blob.ErrCorruption) || errors.Is(err, blob.ErrNotFound) {
 		_, scrubError := s.checkInvariants((*Database).rereadDocument)
+		for _, d := range g.databases {
+			d.recordReportedLosses()
+		}
 		return errors.Join(err, scrubError)
 	}
 	return err
@@ -281,26 +286,6 @@ func (r *reader) writeBlob(destination io.Writer, sha [32]byte, length int64, ho
 	}
 	_, err := d.blobs.CopyTo(destination, sha)
 	return err
-}
-
-// writeAcknowledgedLoss writes missing markers in place of an absent blob, if each of its documents has raised an alarm that is acknowledged.
-func (r *reader) writeAcknowledgedLoss(destination io.Writer, sha [32]byte, length int64) (isWritten bool, _ error) {
-	d := r.database
-	if d.engine.store.Damage() != nil || d.blobIndex.phase.Load() < phaseReferences || len(d.ListDamagedDocuments(1)) == 0 || !d.blobs.IsAbsent(sha) {
-		return false, nil
-	}
-	ids, err := r.listReferences(sha, math.MaxInt)
-	if err != nil || len(ids) == 0 || slices.ContainsFunc(ids, func(id string) bool { return !d.refetches.contains(id) || !d.MayLackContent(id) }) {
-		return false, err
-	}
-	var items []byte
-	for _, id := range ids {
-		d.engine.store.options.Logger.Warn("the backup lacks a lost attachment", "database", d.name, "document", id, "sha256", fmt.Sprintf("%x", sha))
-		items = layout.AppendField(append(items, itemKey), d.buildAttachmentKey(missingMarkerPrefix, sha, id))
-		items = layout.AppendField(items, binary.AppendUvarint(nil, uint64(length)))
-	}
-	_, err = destination.Write(items)
-	return true, err
 }
 
 // Restore creates a data directory from the output of Backup, and sets NeedsRecovery on each

@@ -6,16 +6,12 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
 func TestAcknowledgementCoversNoLaterLoss(t *testing.T) {
 	for _, laterID := range []string{"b", "a"} {
 		t.Run(fmt.Sprint("laterID=", laterID), func(t *testing.T) {
-			if laterID == "a" {
-				knownbug.ExpectFailure(t, 49, "the backup fails = false, expected true")
-			}
 			f := newFixture(t)
 			f.isDamaged = true
 			removeBlob := func(sha [32]byte) {

@@ -201,7 +201,9 @@ func (d *Database) reportLostBlob(sha [32]byte, cause error) {
 	_ = d.read(func(r *reader) error {
 		ids, err := r.listReferences(sha, math.MaxInt)
 		for _, id := range ids {
-			if length, err := r.readUpstreamMarker(sha, id); length < 0 && err == nil && d.refetches.lost.getReportCount(id) == 0 {
+			if d.MayLackContent(id) {
+				continue
+			} else if length, err := r.readUpstreamMarker(sha, id); length < 0 && err == nil {
 				lostIDs = append(lostIDs, id)
 			}
 		}
