@@ -13,7 +13,7 @@
 **Second fix.** 90d3ebe had left the filter out, so tablets still evicted nothing. It is back, and with a new capability a report lists up to 4,096 documents, damaged ones too:
 `TestManyDamagedDocumentsOnAHubStopNoOtherEviction`.
 
-That test took 110 s, because each failed fetch retried all 300 that waited for the same file. It now starts only the next.
+That test took 110 s, because each failed fetch retried all 300 that waited for the same file. It now starts only the next, and a sender's report of damage ends the attempts of that round: 4 s.
 
 **Third fix.** A depot now filters a list of any length, and repeats that only after a change: `TestThousandsOfRefusalsOnADepotStopNoEviction`.
 The first test also failed once in about 40 runs. The depot's session was then a resumed one, which gets a long list in ranges, and the watermark ignored those. It now accumulates them

@@ -18,7 +18,8 @@ Files are shared by digest, so such a reference could open another crew's photo.
 For it, every node requires the bytes as content of that document. A marked reference leaves no retention or lease. `TestMissingContentIsNotTakenFromAnotherDocument` covers hubs and both kinds of depot.
 
 **The simulation** no longer knows revisions that no client wrote. Content may be missing at the end only after a server's disk was lost or damaged, or after 30 days, and only if no node has it for that document.
-A lost tablet, a full disk or a short jump of the clock excused it before. The budget check exempts the files of such a document.
+A lost tablet, a full disk or a short jump of the clock excused it before. The budget check exempts the files of such a document, as the report does.
+The same faults must explain every missing content and its alarm during the run, a read is excused only for the attachment that is missing, and a retained file counts as a holder.
 
 **Cost.** While content is missing, ordinary nodes of earlier releases and stock peers do not get that document, `export` fails, and the document is neither dropped nor evicted.
 It counts toward the 4,096 damaged documents that stop all drops. Earlier releases show a `revpos` above 2^53. Each node that lacks the content sends one request a minute.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/portmere/coppice/internal/protocol"
@@ -258,7 +259,8 @@ func (m *downloadManager) failDownload(d *download, err error) {
 	switch {
 	case errors.Is(err, store.ErrDiskFull):
 		m.retries.refuseDocument(d.id, err.Error())
-	case !errors.As(err, new(*senderError)):
+	// A sender that has lost the content would fail each immediate retry too.
+	case !errors.As(err, new(*senderError)), !d.isRestored && strings.Contains(err.Error(), store.ErrCorruption.Error()):
 		m.retries.refuseDocument(d.id, reason)
 	case isOutdated:
 		m.retries.retryNow(d.id, reasonStaleHaveSet, nil)
