@@ -13,7 +13,6 @@ until a server moves the document. The rank of that fork replicates, so two hubs
 `TestServersMoveOfAMigratedTombstoneHoldsAgainstALaterFork`.
 
 **Cost.** Up to four version vector entries. Until the later edit arrives, the former crew holds the order with its own edit, as it would in CouchDB.
-If another crew's deletion has already excluded it, its edit reaches only credentials that read every channel.
 
 **Attempts that failed.** Routing by the first live leaf failed if that was the former crew's. Comparing with any tombstone lets the former crew's own deletion raise its rank.
 

@@ -6,6 +6,7 @@
 
 **Cause.** In a deleted document without an assignment, every new channel counted as the move of an old node.
 
-**Fix.** A channel that the sender has marked as never assigned does not count.
+**Fix.** A channel that the sender has marked as never assigned does not count. The same merge also restated the channels of a migrated tombstone, which excluded every later holder,
+so that the last crew's edit reached nobody. It now routes nothing while all channels are adopted.
 
-**Test.** `TestSecondHubTakesAnAdoptedChannelForNoMove`. **Cost.** None.
+**Tests.** `TestSecondHubTakesAnAdoptedChannelForNoMove`, `TestSecondHubKeepsAMigratedTombstoneOpenToItsLastHolder`. **Cost.** None.

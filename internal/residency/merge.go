@@ -257,7 +257,8 @@ func (m *Merge) routeMergedState(state *revtree.State) {
 		openDeleteConflict(state)
 		m.keepCurrentChannels(state)
 	case m.isUpstream, state.IsRoutedByWinner():
-	case m.stored.Number == 0 && m.liveLeafCount+state.LiveLeafCount() == 0 && !m.addsTombstone: // Only the channel histories differ.
+	// Only the channel histories differ, or every channel is adopted.
+	case m.stored.Number == 0 && m.liveLeafCount+state.LiveLeafCount() == 0 && (!m.addsTombstone || state.VersionVector().ReadUnroutedDeletion().Number > 0):
 	case m.derivesRouting:
 		m.deriveRouting(state)
 	default:

@@ -33,7 +33,9 @@ func (s *snapshot) routeByLatestFork(state *revtree.State) {
 	if fork.Rank <= deletion.ForkRank {
 		return
 	}
-	isFormer := containsAll(revtree.SubtractChannels(s.history, current), fork.Channels)
+	isFormer := containsAll(revtree.SubtractChannels(s.history, current), fork.Channels) && !slices.ContainsFunc(fork.Channels, func(channel string) bool {
+		return state.VersionVector().GetChannelNumber(channel) == revtree.UnassignedNumber // It is adopted.
+	})
 	if deletion.ForkRank == 0 && isFormer && !fork.IsAtParent {
 		fork.Channels = nil // The document may have left those channels, or returned to them.
 	}

@@ -252,3 +252,22 @@ func TestAttestationProvesTheConfirmationOfAChannel(t *testing.T) {
 		})
 	}
 }
+
+func TestSecondHubKeepsAMigratedTombstoneOpenToItsLastHolder(t *testing.T) {
+	first, second := newServerFixture(t, ProfileServer), newServerFixture(t, ProfileServer)
+	first.apply(newStockEdit(t, nil, "5-t", "4-d", "3-c", "2-b", "1-a"))
+	exchangeStates := func() {
+		require.NoError(t, copyDocument(t, first.Handle, second.Handle, "a", true).Err)
+		require.NoError(t, copyDocument(t, second.Handle, first.Handle, "a", true).Err)
+	}
+	exchangeStates()
+	require.NoError(t, uploadEdit(t, first.db.WithAccess(buildAccess("former")), newStockEdit(t, nil, "2-z", "1-a"), false))
+	exchangeStates()
+	last := first.db.WithAccess(buildAccess("last"))
+	require.NoError(t, uploadEdit(t, last, newStockEdit(t, []string{"last"}, "2-b", "1-a"), false))
+	exchangeStates()
+	require.NoError(t, last.View("a", func(*Document) error { return nil }))
+	require.NoError(t, uploadEdit(t, last, newStockEdit(t, []string{"last"}, "4-e", "3-c", "2-b", "1-a"), false))
+	exchangeStates()
+	second.requireCurrentChannels("a", "last")
+}
