@@ -109,14 +109,15 @@ var routeInputs = map[string]routeInput{
 	"POST /_withdrawals":        bodyInput,
 	"PUT /_users/{id}":          bodyInput,
 
-	"DELETE /{db}/_refused/{id}": {parameters: parameterTypes{"digest": textType}},
-	"GET /{db}/_conflicts":       {parameters: parameterTypes{"channel": textType, "after": textType, "limit": integerType, "include_docs": booleanType}},
-	"POST /{db}/_resolve/{id}":   bodyInput,
-	"GET /{db}/_attachment":      {parameters: parameterTypes{"id": textType, "sha256": textType, "length": integerType, "offset": integerType, "channel": textType, "retained_after": textType, "report": integerType, "known": textType, "peer": textType, "forward": newEnumType("true", "false")}},
-	"PUT /{db}/_pins/{id}":       {parameters: parameterTypes{"attachment": textType}},
-	"DELETE /{db}/_pins/{id}":    {parameters: parameterTypes{"attachment": textType}},
-	"GET /{db}/_devices":         {parameters: mergeParameters(pageParameters, parameterTypes{"older_than": integerType, "prefix": textType})},
-	"PUT /{db}/_link":            bodyInput,
+	"DELETE /{db}/_refused/{id}":  {parameters: parameterTypes{"digest": textType}},
+	"GET /{db}/_conflicts":        {parameters: parameterTypes{"channel": textType, "after": textType, "limit": integerType, "include_docs": booleanType}},
+	"POST /{db}/_channel_history": bodyInput,
+	"POST /{db}/_resolve/{id}":    bodyInput,
+	"GET /{db}/_attachment":       {parameters: parameterTypes{"id": textType, "sha256": textType, "length": integerType, "offset": integerType, "channel": textType, "retained_after": textType, "report": integerType, "known": textType, "peer": textType, "forward": newEnumType("true", "false")}},
+	"PUT /{db}/_pins/{id}":        {parameters: parameterTypes{"attachment": textType}},
+	"DELETE /{db}/_pins/{id}":     {parameters: parameterTypes{"attachment": textType}},
+	"GET /{db}/_devices":          {parameters: mergeParameters(pageParameters, parameterTypes{"older_than": integerType, "prefix": textType})},
+	"PUT /{db}/_link":             bodyInput,
 }
 
 // findRouteInput returns the input of route. An unimplemented feature answers 501 whatever the input.

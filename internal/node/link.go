@@ -169,6 +169,9 @@ func (l *link) startSessions() {
 			}
 		}
 		l.sessions.Go(func() { l.runRenewals(l.connections) })
+		if l.forwardsPendingRevisions() {
+			l.sessions.Go(l.runPendingQueries)
+		}
 	}
 }
 
@@ -400,6 +403,9 @@ func (l *link) syncOnce(ctx context.Context, onProgress func(replicate.Progress)
 		defer func() { <-l.syncMutex }()
 	case <-ctx.Done():
 		return result, context.Cause(ctx)
+	}
+	if l.forwardsPendingRevisions() {
+		_, _ = l.queryPendingRevisions(ctx, time.Now()) // The session reports an unreachable upstream, and the next sync queries again.
 	}
 	err = l.node.supervisor.RunOnline(ctx, func(ctx context.Context) error {
 		var failures []error

@@ -40,16 +40,21 @@ func (h *Handle) adoptChannels(id string, channels []string, paths [][]revtree.R
 		if !isHolder || h.read.MeetsHistory(c.encodeConfirmedHistory()) && c.state.VersionVector().ReadUnroutedDeletion().Number == 0 {
 			return nil
 		}
-		granted := h.selectOwnChannels(channels)
-		// A deletion or a handover names none of the sender's channels.
-		if len(granted) == 0 && slices.ContainsFunc(paths, func(path []revtree.RevisionID) bool { return !c.state.Contains(path[0]) }) {
-			granted = h.selectOwnChannels(h.access.Write)
-			granted = granted[:min(len(granted), 1)]
-		}
+		addsRevision := slices.ContainsFunc(paths, func(path []revtree.RevisionID) bool { return !c.state.Contains(path[0]) })
+		granted := h.selectHolderChannels(channels, addsRevision)
 		t.noteOwnEdit(c, revtree.Result{Changed: residency.AdoptChannels(c.state, granted)})
 		return nil
 	})
 	return isHolder, err
+}
+
+// selectHolderChannels is selectOwnChannels. A deletion or a handover names none of those, so with addsRevision it falls back on the first grant.
+func (h *Handle) selectHolderChannels(channels []string, addsRevision bool) []string {
+	if own := h.selectOwnChannels(channels); len(own) > 0 || !addsRevision {
+		return own
+	}
+	own := h.selectOwnChannels(h.access.Write)
+	return own[:min(len(own), 1)]
 }
 
 // selectOwnChannels returns the valid ones of channels that h reads and writes.

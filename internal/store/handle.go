@@ -124,7 +124,7 @@ func (h *Handle) checkWrite(c *change) error { return h.checkChannels(c, nil) }
 
 // checkAddedChannels also requires a new document to have a channel.
 func (h *Handle) checkAddedChannels(c *change, channels []string) error {
-	if len(channels) == 0 && !h.access.WriteAll && len(c.previous.Channels) == 0 && len(c.getHistory()) == 0 {
+	if len(channels) == 0 && !h.access.WriteAll && len(c.getHistory()) == 0 && len(h.findAttestedHistory(c).channels) == 0 {
 		return fmt.Errorf("%w: new document %q needs a granted channel", ErrForbidden, c.id)
 	}
 	if err := h.checkConfirmedHistory(c); err != nil {

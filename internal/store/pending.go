@@ -11,6 +11,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/store/layout"
 )
 
@@ -38,6 +39,7 @@ func (s *Store) SetWithdrawalCheck(check WithdrawalCheck) {
 func (s *Store) RequestPendingReview() {
 	for _, d := range s.getOpenDatabases() {
 		d.collector.requestMaintenance()
+		notify.Send(d.staging.index.pending.getSignals())
 	}
 }
 
@@ -140,7 +142,7 @@ func (h *Handle) deferRefusedEdits(edits []Edit, results []WriteResult) error {
 		return nil
 	}
 	// The document may have changed between the refusal and the item's entry in the index.
-	d.collector.logFailure("applying pending revisions failed", d.applyPendingItems(items))
+	d.collector.logFailure("applying pending revisions failed", d.applyPendingItems(items, nil))
 	return d.WaitUntilDurable()
 }
 
@@ -180,7 +182,7 @@ func (d *Database) reviewPendingDocument(id string) error {
 		if len(items) == 0 {
 			break
 		}
-		if err := d.applyPendingItems(items); errors.Is(err, ErrAccessUndecided) {
+		if err := d.applyPendingItems(items, nil); errors.Is(err, ErrAccessUndecided) {
 			break
 		} else if err != nil {
 			return err
@@ -191,7 +193,8 @@ func (d *Database) reviewPendingDocument(id string) error {
 }
 
 // applyPendingItems returns ErrAccessUndecided only after it has judged every other item.
-func (d *Database) applyPendingItems(items []pinnedItem) (undecided error) {
+// applyPendingItems calls fetch, unless it is nil, for each item that the stored history refuses.
+func (d *Database) applyPendingItems(items []pinnedItem, fetch HistoryFetcher) (undecided error) {
 	slices.SortFunc(items, func(a, b pinnedItem) int {
 		return cmp.Or(strings.Compare(a.key.Name, b.key.Name), strings.Compare(a.namespace, b.namespace))
 	})
@@ -206,7 +209,7 @@ func (d *Database) applyPendingItems(items []pinnedItem) (undecided error) {
 		if len(content) == 0 { // A concurrent review has applied it, or it is damaged and expires.
 			continue
 		}
-		isRefused, err := d.applyPendingRevision(content, startSequence, func(name string) bool {
+		isRefused, err := d.applyPendingRevision(content, startSequence, fetch, func(name string) bool {
 			return refusedItems[pinnedItem{item.namespace, StagedKey{Group: item.key.Group, Name: name}}]
 		})
 		if errors.Is(err, ErrAccessUndecided) {
@@ -227,7 +230,7 @@ func (d *Database) applyPendingItems(items []pinnedItem) (undecided error) {
 }
 
 // applyPendingRevision reports whether the revision is still refused. That of a withdrawn credential is discarded.
-func (d *Database) applyPendingRevision(content []byte, startSequence uint64, isItemRefused func(name string) bool) (isRefused bool, err error) {
+func (d *Database) applyPendingRevision(content []byte, startSequence uint64, fetch HistoryFetcher, isItemRefused func(name string) bool) (isRefused bool, err error) {
 	var pending pendingRevision
 	logger := d.engine.store.options.Logger
 	if err := json.Unmarshal(content, &pending); err != nil {
@@ -242,6 +245,11 @@ func (d *Database) applyPendingRevision(content []byte, startSequence uint64, is
 	}
 	h := d.WithAccess(pending.Access).WithFormerAccess(func() ([]Access, error) { return pending.FormerAccess, nil })
 	results, err := h.applyEdits([]Edit{pending.Edit}, startSequence, new(durabilityPoint))
+	if err == nil && fetch != nil && errors.Is(results[0].Err, ErrForbidden) {
+		if h, err = h.withFetchedHistory(&pending, fetch); h != nil {
+			results, err = h.applyEdits([]Edit{pending.Edit}, startSequence, new(durabilityPoint))
+		}
+	}
 	if err != nil {
 		return false, err
 	}

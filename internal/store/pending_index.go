@@ -6,6 +6,9 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"github.com/portmere/coppice/internal/notify"
 )
 
 // pendingIndex lists the staged items that hold pending revisions, by document id.
@@ -14,6 +17,8 @@ type pendingIndex struct {
 	count atomic.Int64
 	mutex sync.Mutex
 	byID  map[string]*pendingDocument
+	// signals is nil until getSignals.
+	signals chan struct{}
 }
 
 type pendingDocument struct {
@@ -21,6 +26,8 @@ type pendingDocument struct {
 	// reviewedHistory is a channel history under which every item is refused.
 	reviewedHistory []string
 	isReviewed      bool
+	// queriedAt is when the upstream was last asked about every item, or zero.
+	queriedAt time.Time
 }
 
 // addItem ignores an item that holds no pending revision.
@@ -36,7 +43,8 @@ func (x *pendingIndex) addItem(item pinnedItem) {
 	if x.byID[item.key.Group] == nil {
 		x.byID[item.key.Group] = &pendingDocument{items: map[pinnedItem]struct{}{}}
 	}
-	x.byID[item.key.Group].items[item] = struct{}{}
+	x.byID[item.key.Group].items[item], x.byID[item.key.Group].queriedAt = struct{}{}, time.Time{}
+	notify.Send(x.signals)
 	x.count.Store(int64(len(x.byID)))
 }
 
@@ -78,5 +86,37 @@ func (x *pendingIndex) markReviewed(id string, history []string) {
 	defer x.mutex.Unlock()
 	if d := x.byID[id]; d != nil {
 		d.reviewedHistory, d.isReviewed = history, true
+	}
+}
+
+// getSignals returns a channel that starts with a value if there are items.
+func (x *pendingIndex) getSignals() chan struct{} {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if x.signals == nil {
+		if x.signals = make(chan struct{}, 1); len(x.byID) > 0 {
+			notify.Send(x.signals)
+		}
+	}
+	return x.signals
+}
+
+// beginQuery returns the items of id, unless they were queried after deadline.
+func (x *pendingIndex) beginQuery(id string, deadline time.Time) []pinnedItem {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	d := x.byID[id]
+	if d == nil || d.queriedAt.After(deadline) {
+		return nil
+	}
+	d.queriedAt = time.Now()
+	return slices.Collect(maps.Keys(d.items))
+}
+
+func (x *pendingIndex) cancelQuery(id string) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if d := x.byID[id]; d != nil {
+		d.queriedAt = time.Time{}
 	}
 }

@@ -1,0 +1,103 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+// A depot may never get the document of a pending revision, as with a roaming device. So it asks its upstream
+// for the channel history, and judges the revision as with an attestation. It then forwards the revision like any other.
+
+// A HistoryQuery asks which channels the document of a pending revision has had.
+type HistoryQuery struct {
+	ID string `json:"id"`
+	// Path is that of the revision. One of its ids must be known to the upstream, which proves that a holder has sent it.
+	Path []revtree.RevisionID `json:"path"`
+	// Channels are those of the revision, and SenderChannels those that the sender may have held it under.
+	Channels       []string `json:"channels"`
+	SenderChannels []string `json:"sender_channels"`
+	// Grants lists the channels of the sender's present and former grants.
+	Grants []string `json:"grants"`
+}
+
+// A HistoryFetcher returns the upstream's result of AnswerHistoryQuery.
+type HistoryFetcher func(HistoryQuery) (history []string, err error)
+
+// AnswerHistoryQuery returns the channels that query names and the document has had. It returns none
+// unless h may forward the revision. The channels of a migrated document's holder are adopted first.
+func (h *Handle) AnswerHistoryQuery(query HistoryQuery) (history []string, err error) {
+	var point durabilityPoint
+	if own := h.selectOwnChannels(sortChannels(query.SenderChannels)); len(own) > 0 && len(query.Path) > 0 {
+		if _, err := h.adoptChannels(query.ID, own, [][]revtree.RevisionID{query.Path}, &point); err != nil {
+			return nil, err
+		}
+	}
+	err = h.database.update([]string{query.ID}, &point, func(t *transaction) error {
+		c := t.byID[query.ID]
+		if !c.previous.IsHeld() || h.checkChannels(c, query.Channels) != nil {
+			return nil
+		}
+		if err := t.load(c); err != nil || c.loadError != nil {
+			return cmp.Or(err, c.loadError)
+		}
+		if slices.ContainsFunc(query.Path, func(id revtree.RevisionID) bool { return c.state.Contains(id) || t.wasPruned(c, id) }) {
+			confirmed := c.encodeConfirmedHistory().GetHistory()
+			history = revtree.SubtractChannels(confirmed, revtree.SubtractChannels(confirmed, sortChannels(slices.Concat(query.Channels, query.Grants))))
+		}
+		return c.pruned.readError
+	})
+	if err = cmp.Or(err, h.database.waitForPoint(point)); err != nil {
+		return nil, err
+	}
+	return history, nil
+}
+
+// PendingRevisionSignals receives a value after a pending revision is stored or loaded.
+func (d *Database) PendingRevisionSignals() <-chan struct{} {
+	return d.staging.index.pending.getSignals()
+}
+
+// QueryPendingRevisions judges with fetch the pending revisions of each document that is new, or was last queried before deadline.
+// It reports whether any revision remains.
+func (d *Database) QueryPendingRevisions(ctx context.Context, deadline time.Time, fetch HistoryFetcher) (hasRemaining bool, err error) {
+	pending := &d.staging.index.pending
+	if err := d.staging.loadIndex(); err != nil || d.engine.store.withdrawalCheck.Load() == nil {
+		return pending.count.Load() > 0, err
+	}
+	for _, id := range pending.listIDs() {
+		if err := ctx.Err(); err != nil {
+			return true, err
+		}
+		if err := d.applyPendingItems(pending.beginQuery(id, deadline), fetch); err != nil {
+			pending.cancelQuery(id)
+			return true, err
+		}
+	}
+	return pending.count.Load() > 0, nil
+}
+
+// withFetchedHistory returns a Handle for pending that also considers the upstream's history, or nil if that has none.
+func (h *Handle) withFetchedHistory(pending *pendingRevision, fetch HistoryFetcher) (*Handle, error) {
+	edit, isRelated := &pending.Edit, true
+	err := h.database.WithAccess(FullAccess).WithHidden().View(edit.ID, func(d *Document) error {
+		isRelated = d.State.FindSharedGeneration(edit.Path) > 0
+		return nil
+	})
+	if err != nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrCorruption) || !isRelated {
+		return nil, err // This node may hold another creation of the id, which the upstream's history does not describe.
+	}
+	query := HistoryQuery{ID: edit.ID, Path: edit.Path, Channels: edit.Channels, SenderChannels: h.selectHolderChannels(edit.Channels, true)}
+	for _, access := range append([]Access{pending.Access}, pending.FormerAccess...) {
+		query.Grants = slices.Concat(query.Grants, access.Read, access.Write)
+	}
+	history, err := fetch(query)
+	if err != nil || len(history) == 0 {
+		return nil, err
+	}
+	return h.WithAttestations(func(string) []Attestation { return []Attestation{{Signer: FullAccess, History: history}} }), nil
+}
