@@ -12,4 +12,10 @@
 
 **Cost.** A request with a refused revision waits for a second fsync. A credential can hold another 512 MiB, and the revisions' attachments, for 30 days. A stock device keeps its former grants for all 30 days.
 
-**Left.** The row is still `forbidden`, since nothing is readable yet. A pending revision is not replicated, so a depot that never gets the document never applies it; the device sends it again to each other server.
+A depot may never get the document, as with a roaming device. It therefore asks its upstream which of the sender's channels the document has had (`POST /{db}/_channel_history`),
+judges the revision by the answer, and forwards it. The upstream answers only if it knows an id of the revision's path, so a depot cannot probe other documents.
+`TestDepotForwardsARoamingStockDevicesPendingRevisions` shows that. It costs one request for each pending revision every ten minutes.
+
+Forwarding the revision with the sender's grants was rejected: it needs a second upload path for attachments, and a hub that believes stated grants.
+
+The row is still `forbidden`, since nothing is readable yet. An upstream of an earlier release does not answer.

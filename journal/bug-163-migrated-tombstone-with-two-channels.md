@@ -14,4 +14,5 @@ restates the channels without it. It is confirmed by a holder with its grant, by
 **Cost.** The office reads the order only after such a write, for example the dispatcher's resolution. A server of an earlier release takes the channel for a confirmed one.
 
 **Attempts that failed.** Adopting every named channel lets a device publish in any channel. A depot that confirmed what it had seen before never converged with a hub
-that had marked the channel, because it lacked the grant (seed 120000190).
+that had marked the channel, because it lacked the grant (seed 120000190). Nor did one that kept its own channels when the hub's were all unconfirmed
+(seed 121008608, `TestDepotFollowsAHubThatKeepsASubstituteChannel`).

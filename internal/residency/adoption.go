@@ -60,7 +60,7 @@ func AdoptChannels(state *revtree.State, channels []string) bool {
 
 // WithholdUnconfirmedChannels follows Finish on a server. A new channel that isGranted refuses becomes unconfirmed.
 // Such a channel is not current until a mutation for which mayConfirm accepts it would make it so.
-func (s *snapshot) WithholdUnconfirmedChannels(state *revtree.State, isHub bool, isGranted, mayConfirm func(channel string) bool) {
+func (s *snapshot) WithholdUnconfirmedChannels(state *revtree.State, isHub, isFromUpstream bool, isGranted, mayConfirm func(channel string) bool) {
 	if s.leafCount == 0 {
 		return
 	}
@@ -77,7 +77,13 @@ func (s *snapshot) WithholdUnconfirmedChannels(state *revtree.State, isHub bool,
 	}
 	remaining := revtree.SubtractChannels(current, state.ListUnconfirmedChannels())
 	if len(remaining) == 0 && len(current) > 0 {
-		remaining = s.currentChannels
+		// Two nodes that each kept their own channels would overrule each other without end.
+		if remaining = s.currentChannels; isFromUpstream {
+			remaining = current
+		}
+		if isHub && state.LiveLeafCount() > 0 {
+			state.ConfirmChannels(remaining) // Their holders must be able to write.
+		}
 	}
 	if !slices.Equal(remaining, current) {
 		previous := readRegister(state.VersionVector(), state.ChannelHistory())

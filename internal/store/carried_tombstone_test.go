@@ -32,3 +32,22 @@ func TestCarriedTombstoneGivesTheNewCrewNothing(t *testing.T) {
 		}
 	}
 }
+
+// The hub keeps the substitute channel of a mistyped document against a depot's two creations of its id.
+func TestDepotFollowsAHubThatKeepsASubstituteChannel(t *testing.T) {
+	hub, depot, author, creator := newServerFixture(t, ProfileServer), newDepot(t), newFixture(t), newFixture(t)
+	author.apply(Edit{ID: "a", Parent: author.put("a", "1", "typo"), Deleted: true})
+	require.NoError(t, copyDocument(t, author.Handle, hub.db.WithAccess(buildCrewAccess("crew")), "a", false).Err)
+	depot.put("a", "first", "crew", "other")
+	creator.put("a", "second", "third")
+	require.NoError(t, copyDocument(t, creator.Handle, depot.Handle, "a", false).Err)
+	server := hub.db.WithAccess(Access{Name: "depot", ReadAll: true, WriteAll: true, Tier: TierDepot})
+	for range 2 {
+		require.NoError(t, copyDocument(t, depot.Handle, server, "a", false).Err)
+		require.NoError(t, copyDocument(t, server, depot.Handle, "a", true).Err)
+	}
+	requireEqual(t, "version vector of the depot", depot.getVersionVector("a"), hub.getVersionVector("a"))
+	hub.requireCurrentChannels("a", "crew")
+	_, err := writeEdit(hub.db.WithAccess(buildCrewAccess("crew")), newEdit("a", hub.getLeaves("a")[0], "edit", "crew"))
+	require.NoError(t, err)
+}

@@ -133,7 +133,7 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 	}
 	if merged.Changed {
 		routing.Finish(c.state)
-		h.withholdUnconfirmedChannels(c, &routing, batch.FromUpstream || batch.FromDepot || h.isDepot())
+		h.withholdUnconfirmedChannels(c, &routing, batch)
 	}
 	if batch.FromUpstream && t.database.isDownstream() && c.state.AdoptChannelHistory(transfer) {
 		merged.Changed = true

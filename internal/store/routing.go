@@ -65,7 +65,7 @@ func (h *Handle) applyRoutedEdit(t *transaction, c *change, edit *Edit, startSeq
 		write.DetectDeleteConflict(c.state, revision, c.previous.Flags&layout.FlagDeleted != 0, c.previous.Sequence > startSequence)
 	}
 	write.Finish(c.state, revision)
-	h.withholdUnconfirmedChannels(c, &write, false)
+	h.withholdUnconfirmedChannels(c, &write, nil)
 	if leaf := c.state.Leaf(revision); leaf != nil && edit.Path != nil && h.trustsLeaves() && h.database.engine.store.options.Profile != ProfileTablet {
 		residency.RecordUnseenRevisions(c.state, leaf, sharedGeneration)
 	}

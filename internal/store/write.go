@@ -172,7 +172,7 @@ func (h *Handle) Resolve(id string, expectedLiveLeaves []revtree.RevisionID, edi
 		}
 		if err == nil {
 			write.FinishResolution(c.state, revision)
-			h.withholdUnconfirmedChannels(c, &write, false)
+			h.withholdUnconfirmedChannels(c, &write, nil)
 		}
 		return err
 	})

@@ -73,7 +73,7 @@ func (d *document) identifyRevision(revisionID string) *model.Revision {
 		}
 		// Only a node that has hidden or dropped the document gives a creation a branch id.
 		contentID := parseRevisionID(&model.Revision{ID: computeRevisionID(nil, c.content)})
-		if productdocument.IsBranchID(revisionID, contentID) && slices.ContainsFunc(d.Revisions, func(r *model.Revision) bool { return c.author.canDrop(d, r) }) {
+		if productdocument.IsBranchID(revisionID, contentID) && (c.author.mayHaveExported(d) || slices.ContainsFunc(c.author.subscriptions, d.CanLeave)) {
 			d.creations = slices.Delete(d.creations, index, index+1)
 			revision := d.AddAttempt(revisionID, nil, c.content)
 			d.authors[revision] = append(d.authors[revision], c.author)
