@@ -16,5 +16,7 @@ The same kind of error: deleting one of several live leaves closed an open delet
 
 **Cost.** One more write or request for a batch in which a document has both an attachment and a tombstone.
 
-**Left.** A stock replicator that pushes the tombstone in an earlier request than the winner still deletes the document for that interval. Nothing tells that from a deletion
-with a concurrent edit, so it is listed as a delete conflict.
+A stock replicator can also push the tombstone in an earlier request than the winner. Its `_revs_diff` has offered both, which a deletion and a later edit never are.
+A server remembers the last 8,192 such offers (`internal/store/offered_leaves.go`), and the winner then reverts what the tombstone did: `TestStockResolutionHasOneResultAcrossRequests`.
+
+**Left.** The document reads as deleted between the two requests, as in CouchDB. If the server restarts between them, or they reach two servers, it is listed as a delete conflict.

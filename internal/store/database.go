@@ -35,20 +35,21 @@ type Database struct {
 	feed feed
 
 	// subscription is the set form of settings.Subscription. It is replaced under the commit lock.
-	subscription atomic.Pointer[layout.ChannelSet]
-	refetches    refetchSet
-	firstSyncs   firstSyncs
-	staging      stagingStore
-	fingerprints fingerprintStore
-	codebooks    codebookStore
-	compactor    compactor
-	growth       growthLedger
-	deltaBudgets sync.Map // *delta.Budget by the name of a credential
-	indexes      queryIndexes
-	blobIndex    blobIndex
-	onDemand     onDemandState
-	collector    *blobCollector
-	references   atomic.Pointer[referenceIndex]
+	subscription  atomic.Pointer[layout.ChannelSet]
+	refetches     refetchSet
+	firstSyncs    firstSyncs
+	offeredLeaves offeredLeaves
+	staging       stagingStore
+	fingerprints  fingerprintStore
+	codebooks     codebookStore
+	compactor     compactor
+	growth        growthLedger
+	deltaBudgets  sync.Map // *delta.Budget by the name of a credential
+	indexes       queryIndexes
+	blobIndex     blobIndex
+	onDemand      onDemandState
+	collector     *blobCollector
+	references    atomic.Pointer[referenceIndex]
 	// firstUnacknowledged follows SetUploadedSequence, and is 0 without an upstream.
 	firstUnacknowledged atomic.Uint64
 	// localWriteCount belongs to commitLocalChange.

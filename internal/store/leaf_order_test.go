@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -45,5 +46,46 @@ func TestStockDeleteConflictIsFoundAcrossCommits(t *testing.T) {
 		require.NoError(t, err)
 		// The leaves of a document that is new here may be those of a delete conflict that was resolved elsewhere.
 		hub.requireDeleteConflict("a", !isNew)
+	}
+}
+
+func TestStockResolutionHasOneResultAcrossRequests(t *testing.T) {
+	for name, test := range map[string]struct {
+		hasStaleLeaf, isOfferedAlone bool
+		channel                      string
+		path                         []string
+		hasDeleteConflict            bool
+	}{
+		"the winner extends a stale leaf":    {true, false, "other", []string{"4-merged", "3-stale"}, false},
+		"the winner is a new branch":         {false, false, "other", []string{"3-merged", "2-stale", "1-root"}, false},
+		"the edit has the former channel":    {true, false, "crew", []string{"4-edit", "3-stale"}, true},
+		"the edit extends the deleted leaf":  {false, false, "other", []string{"3-edit", "2-moved", "1-root"}, true},
+		"the edit came after the other push": {false, true, "other", []string{"3-edit", "2-stale", "1-root"}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			hub, second := newServerFixture(t, ProfileServer), newServerFixture(t, ProfileServer)
+			hub.addBranch("a", []string{"crew"}, "1-root")
+			hub.addBranch("a", []string{"other"}, "2-moved", "1-root")
+			if test.hasStaleLeaf {
+				hub.addBranch("a", []string{"crew"}, "3-stale", "2-stale", "1-root")
+			}
+			device := hub.db.WithAccess(buildAccess("other"))
+			edits := []Edit{newStockEdit(t, nil, "3-deleted", "2-moved"), newStockEdit(t, []string{test.channel}, test.path...)}
+			offered := []revtree.RevisionID{edits[0].Path[0], edits[1].Path[0]}
+			if test.isOfferedAlone {
+				offered = offered[:1]
+			}
+			_, err := device.DiffRevisions([]RevisionsRequest{{ID: "a", Revisions: offered}})
+			require.NoError(t, err)
+			for _, edit := range edits {
+				_, err := writeEdit(device, edit)
+				require.NoError(t, err)
+				require.NoError(t, copyDocument(t, hub.Handle, second.Handle, "a", true).Err)
+			}
+			for _, server := range []*fixture{hub, second} {
+				server.requireCurrentChannels("a", "other")
+				server.requireDeleteConflict("a", test.hasDeleteConflict)
+			}
+		})
 	}
 }

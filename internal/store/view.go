@@ -225,6 +225,7 @@ func (h *Handle) DiffRevisions(requests []RevisionsRequest) ([]RevisionsDiff, er
 	return diffs, h.viewMany(pendingIDs, viewRevisions, func(pendingIndex int, d *Document) (err error) {
 		index := pendingIndexes[pendingIndex]
 		diffs[index], err = diffRevisions(d, requests[index].Revisions)
+		h.database.offeredLeaves.addOffer(offerKey{h.access.Name, requests[index].ID}, diffs[index].Missing)
 		return err
 	})
 }
