@@ -14,7 +14,8 @@
 
 A depot may never get the document, as with a roaming device. It therefore asks its upstream which of the sender's channels the document has had (`POST /{db}/_channel_history`),
 judges the revision by the answer, and forwards it. The upstream answers only if it knows an id of the revision's path, so a depot cannot probe other documents.
-`TestDepotForwardsARoamingStockDevicesPendingRevisions` shows that. It costs one request for each pending revision every ten minutes.
+`TestDepotForwardsARoamingStockDevicesPendingRevisions` shows that. It costs one request for each pending revision at intervals that grow to ten minutes.
+A fixed interval of ten minutes failed the test whenever the depot's hub received the document after the first query.
 
 Forwarding the revision with the sender's grants was rejected: it needs a second upload path for attachments, and a hub that believes stated grants.
 

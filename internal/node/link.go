@@ -405,7 +405,7 @@ func (l *link) syncOnce(ctx context.Context, onProgress func(replicate.Progress)
 		return result, context.Cause(ctx)
 	}
 	if l.forwardsPendingRevisions() {
-		_, _ = l.queryPendingRevisions(ctx, time.Now()) // The session reports an unreachable upstream, and the next sync queries again.
+		_, _ = l.queryPendingRevisions(ctx, 0) // The session reports an unreachable upstream, and the next sync queries again.
 	}
 	err = l.node.supervisor.RunOnline(ctx, func(ctx context.Context) error {
 		var failures []error

@@ -10,8 +10,8 @@ import (
 	"github.com/portmere/coppice/internal/store"
 )
 
-// pendingQueryInterval separates two queries about one document, which the upstream may receive later.
-const pendingQueryInterval = 10 * time.Minute
+// maxPendingQueryInterval bounds the time between two queries about one document, which the upstream may receive later.
+const maxPendingQueryInterval = 10 * time.Minute
 
 // forwardsPendingRevisions reports whether the link has an upstream that may know the documents which this node lacks.
 func (l *link) forwardsPendingRevisions() bool {
@@ -19,8 +19,8 @@ func (l *link) forwardsPendingRevisions() bool {
 }
 
 // queryPendingRevisions is store.Database.QueryPendingRevisions with the link's servers.
-func (l *link) queryPendingRevisions(ctx context.Context, deadline time.Time) (hasRemaining bool, err error) {
-	hasRemaining, err = l.database.QueryPendingRevisions(ctx, deadline, func(query store.HistoryQuery) (history []string, _ error) {
+func (l *link) queryPendingRevisions(ctx context.Context, maxInterval time.Duration) (hasRemaining bool, err error) {
+	hasRemaining, err = l.database.QueryPendingRevisions(ctx, maxInterval, func(query store.HistoryQuery) (history []string, _ error) {
 		err := l.callServers(ctx, func(ctx context.Context, serverURL string) (err error) {
 			history, err = auth.RequestHistory(ctx, l.node.httpClient.Client, serverURL, l.settings.Database, buildTokenHeader(l.getToken()), query)
 			return err
@@ -35,17 +35,19 @@ func (l *link) queryPendingRevisions(ctx context.Context, deadline time.Time) (h
 
 // runPendingQueries serves a continuous link. A manual one queries before each sync.
 func (l *link) runPendingQueries() {
-	delays := backoff.Backoff{Min: restartDelay, Max: maxServerBackoff}
+	delays := backoff.Backoff{Min: restartDelay, Max: maxPendingQueryInterval}
 	for delay := restartDelay; ; {
 		var retry <-chan time.Time
-		switch hasRemaining, err := l.queryPendingRevisions(l.lifetime, time.Now().Add(-pendingQueryInterval)); {
-		case err != nil:
+		hasRemaining, err := l.queryPendingRevisions(l.lifetime, maxPendingQueryInterval)
+		if err != nil {
+			delay = min(delay, maxServerBackoff)
+		}
+		if hasRemaining || err != nil {
 			retry, delay = time.After(delay), delays.Double(delay)
-		case hasRemaining:
-			retry, delay = time.After(pendingQueryInterval), restartDelay
 		}
 		select {
 		case <-l.database.PendingRevisionSignals():
+			delay = restartDelay
 		case <-retry:
 		case <-l.lifetime.Done():
 			return

@@ -62,9 +62,9 @@ func (d *Database) PendingRevisionSignals() <-chan struct{} {
 	return d.staging.index.pending.getSignals()
 }
 
-// QueryPendingRevisions judges with fetch the pending revisions of each document that is new, or was last queried before deadline.
+// QueryPendingRevisions judges with fetch the pending revisions whose query is due, which it is after maxInterval at the latest.
 // It reports whether any revision remains.
-func (d *Database) QueryPendingRevisions(ctx context.Context, deadline time.Time, fetch HistoryFetcher) (hasRemaining bool, err error) {
+func (d *Database) QueryPendingRevisions(ctx context.Context, maxInterval time.Duration, fetch HistoryFetcher) (hasRemaining bool, err error) {
 	pending := &d.staging.index.pending
 	if err := d.staging.loadIndex(); err != nil || d.engine.store.withdrawalCheck.Load() == nil {
 		return pending.count.Load() > 0, err
@@ -73,7 +73,7 @@ func (d *Database) QueryPendingRevisions(ctx context.Context, deadline time.Time
 		if err := ctx.Err(); err != nil {
 			return true, err
 		}
-		if err := d.applyPendingItems(pending.beginQuery(id, deadline), fetch); err != nil {
+		if err := d.applyPendingItems(pending.beginQuery(id, maxInterval), fetch); err != nil {
 			pending.cancelQuery(id)
 			return true, err
 		}

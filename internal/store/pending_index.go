@@ -26,8 +26,8 @@ type pendingDocument struct {
 	// reviewedHistory is a channel history under which every item is refused.
 	reviewedHistory []string
 	isReviewed      bool
-	// queriedAt is when the upstream was last asked about every item, or zero.
-	queriedAt time.Time
+	// addedAt is the time of the latest item. queriedAt is when the upstream was last asked about every item, or zero.
+	addedAt, queriedAt time.Time
 }
 
 // addItem ignores an item that holds no pending revision.
@@ -43,7 +43,8 @@ func (x *pendingIndex) addItem(item pinnedItem) {
 	if x.byID[item.key.Group] == nil {
 		x.byID[item.key.Group] = &pendingDocument{items: map[pinnedItem]struct{}{}}
 	}
-	x.byID[item.key.Group].items[item], x.byID[item.key.Group].queriedAt = struct{}{}, time.Time{}
+	d := x.byID[item.key.Group]
+	d.items[item], d.addedAt, d.queriedAt = struct{}{}, time.Now(), time.Time{}
 	notify.Send(x.signals)
 	x.count.Store(int64(len(x.byID)))
 }
@@ -101,12 +102,12 @@ func (x *pendingIndex) getSignals() chan struct{} {
 	return x.signals
 }
 
-// beginQuery returns the items of id, unless they were queried after deadline.
-func (x *pendingIndex) beginQuery(id string, deadline time.Time) []pinnedItem {
+// beginQuery returns the items of id, if a query is due. The interval grows with their age, up to maxInterval.
+func (x *pendingIndex) beginQuery(id string, maxInterval time.Duration) []pinnedItem {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	d := x.byID[id]
-	if d == nil || d.queriedAt.After(deadline) {
+	if d == nil || time.Since(d.queriedAt) < min(d.queriedAt.Sub(d.addedAt), maxInterval) {
 		return nil
 	}
 	d.queriedAt = time.Now()
