@@ -8,6 +8,7 @@
 
 **Open.** No response makes it send a document again: its push asks the server nothing until the next local change.
 Resuming the feed at the end of the backup, instead of its start, would keep the device's copy until then. But that push would meet the older body as a conflict, which RxDB's default handler
-settles for the server, and other clients would miss entries that the lost ones had replaced. So it was not built. A fix needs a change in RxDB or in the app.
+settles for the server, and other clients would miss entries that the lost ones had replaced. So it was not built. Refusing the pull would keep the copy too, but only until the app resets the replication, whose push then loses the same conflict.
+RxDB finds that conflict on the device, from `_all_docs`, so the server never receives the lost body. A fix needs a change in RxDB or in the app.
 
 **Test.** `TestRxDBKeepsAnEditThatTheServerHasLost` is expected to fail.

@@ -13,4 +13,5 @@ Recognizing the session id was rejected, since the backup may precede the sessio
 
 **Cost.** A push whose first checkpoint follows a restart of the server also starts again once.
 
-**Left.** An idle push of PouchDB or CouchDB resends nothing until its next write or restart, since the server never hears from it. `TestIdlePouchDBPushResendsLostWrites` is expected to fail.
+**Left.** An idle push of PouchDB or CouchDB resends nothing until its next write or restart, since the server never hears from it. It holds no request open, so no answer can reach it; in a `sync`, a failure of the pull
+restarts only the pull, or ends both for good. The writes stay on the device. `TestIdlePouchDBPushResendsLostWrites` is expected to fail.

@@ -14,3 +14,6 @@
 
 **Open.** A positive number as `since` still fails once: its checkpoint requests equal those of a push that outlives a restore. `TestPouchDBPushStartsWithPositiveSince` is
 expected to fail. The fix of bug 132 stays, because that bug lost data.
+
+Two other signs were rejected on paper. A push that continues has usually sent `_revs_diff` to this incarnation, but not if the app slept between its `_bulk_docs` and its checkpoint.
+One that starts has just read the database's information, but so has the pull of the same `sync` after a restore. Each would trade one failed call for a rare permanent loss.
