@@ -16,4 +16,6 @@
 that never had a channel and only defines indexes, so it stays on its node, which may delete it. Each sync requests it once, and counts that as a download.
 Test: `TestIndexFromBeforeTheFirstLinkFailsNoSync`.
 
+If the hub later creates that id with channels, the node lists a conflict, which ends when it deletes its own leaf: `TestSubscriberDeletesItsEarlierIndexBesideThatOfTheHub`.
+
 Any other design document without a granted channel is an ordinary document, whose refusal is the right answer.

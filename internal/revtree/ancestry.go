@@ -11,6 +11,10 @@ import (
 type Ancestry struct {
 	DocumentID string       `json:"id"`
 	Leaves     []RevisionID `json:"leaves"`
+	// LeafDots has the result of AppendVersionVector for the dots of each of Leaves.
+	LeafDots [][]byte `json:"dots"`
+	// IsDeleted tells that every leaf is a tombstone.
+	IsDeleted bool `json:"deleted,omitzero"`
 	// IsPruned tells that a path of the document is incomplete.
 	IsPruned bool `json:"pruned,omitzero"`
 	// WriterEntries is the result of AppendVersionVector, without the reserved entries.
@@ -32,9 +36,9 @@ func (s *State) ExportAncestry(documentID string, leaf *Leaf, revsLimit int) *An
 	if s.omittedLeafCount > 0 {
 		return nil
 	}
-	ancestry := &Ancestry{DocumentID: documentID, IsPruned: slices.ContainsFunc(s.branches, isPruned), WriterEntries: AppendVersionVector(nil, s.ListWriterEntries())}
+	ancestry := &Ancestry{DocumentID: documentID, IsDeleted: s.liveLeafCount == 0, IsPruned: slices.ContainsFunc(s.branches, isPruned), WriterEntries: AppendVersionVector(nil, s.ListWriterEntries())}
 	for _, b := range s.getSortedBranches() {
-		ancestry.Leaves = append(ancestry.Leaves, b.ID)
+		ancestry.Leaves, ancestry.LeafDots = append(ancestry.Leaves, b.ID), append(ancestry.LeafDots, AppendVersionVector(nil, b.Dots))
 	}
 	return ancestry
 }
@@ -45,7 +49,7 @@ func (a *Ancestry) DecodeWriterEntries() (VersionVector, error) {
 		return nil, nil
 	}
 	entries, rest, err := DecodeVersionVector(a.WriterEntries)
-	isValid := err == nil && len(rest) == 0 && len(a.Leaves) > 0 && !slices.ContainsFunc(a.Leaves, RevisionID.IsZero)
+	isValid := err == nil && len(rest) == 0 && len(a.Leaves) > 0 && len(a.LeafDots) == len(a.Leaves) && !slices.ContainsFunc(a.Leaves, RevisionID.IsZero)
 	for _, encoded := range a.Fingerprints {
 		isValid = isValid && len(encoded)%8 == 0
 	}
@@ -61,10 +65,20 @@ func (a *Ancestry) AppliesTo(documentID string, s *State) bool {
 	return a != nil && a.DocumentID == documentID && !slices.ContainsFunc(a.Leaves, func(id RevisionID) bool { return !s.Contains(id) })
 }
 
-// MergeWriterEntries merges the version vector of an Ancestry that applies to s. It skips the entry
-// of ownWriter, so that a merge still detects the reuse of that id.
-func (s *State) MergeWriterEntries(entries VersionVector, ownWriter WriterID) {
-	s.raiseVersionVector(slices.DeleteFunc(slices.Clone(entries), func(entry Dot) bool { return entry.Writer == ownWriter }))
+// MergeWriterEntries merges entries, the version vector of an Ancestry that applies to s, and the dots of its leaves, by which
+// a peer shows that it has seen one. It skips the entry of ownWriter, so that a merge still detects the reuse of that id.
+func (s *State) MergeWriterEntries(a *Ancestry, entries VersionVector, ownWriter WriterID) {
+	entries = slices.DeleteFunc(slices.Clone(entries), func(entry Dot) bool { return entry.Writer == ownWriter })
+	isNotOriginal := func(dot Dot) bool { return classifyCounter(a.DocumentID, dot) != counterOriginal }
+	for index, id := range a.Leaves {
+		dots, _, err := DecodeVersionVector(a.LeafDots[index])
+		// A reissued dot outranks the others, which mergeSharedDots would discard.
+		if b := s.findBranch(id); err == nil && b != nil && len(dots) > 0 && entries.Dominates(dots) && !s.versionVector.CoversAny(dots) &&
+			!slices.ContainsFunc(dots, isNotOriginal) && !slices.ContainsFunc(b.Dots, isNotOriginal) {
+			s.setDots(b, unionLeafDots(b.Dots, dots))
+		}
+	}
+	s.raiseVersionVector(entries)
 	s.buildIndexIfWide()
 }
 

@@ -70,7 +70,7 @@ func (t *transaction) mergeAncestry(c *change, ancestry *revtree.Ancestry, write
 		return
 	}
 	if ancestry.AppliesTo(c.id, c.state) {
-		c.state.MergeWriterEntries(writerEntries, t.database.writers.getWriter(c.id))
+		c.state.MergeWriterEntries(ancestry, writerEntries, t.database.writers.getWriter(c.id))
 		c.state.RemovePrunedLeaves(ancestry)
 	}
 	if t.database.fingerprints.getBudget() == 0 {

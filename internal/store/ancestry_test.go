@@ -164,3 +164,33 @@ func TestPartialImportSupersedesTheCopyOfADeviceThatOnlyPulls(t *testing.T) {
 	copyDocument(t, target.Handle, tablet.Handle, "order", true)
 	requireEqual(t, "leaves of a tablet that only pulls", tablet.getLeaves("order"), target.getLeaves("order"))
 }
+
+func TestImportedTombstoneIsKnownToAnOfflineResolution(t *testing.T) {
+	source, peer, target := newFixture(t), newFixture(t), newFixture(t)
+	source.put("order", "first", "crew")
+	copyDocument(t, source.Handle, peer.Handle, "order", false)
+	winner := source.put("order", "completed", "crew")
+	peer.deleteWinner("order")
+	copyDocument(t, peer.Handle, source.Handle, "order", false)
+	target.importEdits(source.exportEdits("order"))
+	target.requireDeleteConflict("order", true)
+	_, err := source.Resolve("order", []revtree.RevisionID{winner}, newEdit("order", winner, "resolved", "crew"))
+	require.NoError(t, err)
+	copyDocument(t, source.Handle, target.Handle, "order", false)
+	target.requireDeleteConflict("order", false)
+}
+
+func TestImportedDeletionOfALaterEditConflictsWithTheTargetsOwn(t *testing.T) {
+	source, target := newFixture(t), newFixture(t)
+	source.put("order", "first", "crew")
+	target.importEdits(source.exportEdits("order"))
+	own := target.put("order", "own", "crew")
+	source.put("order", "second", "crew")
+	source.deleteWinner("order")
+	target.importEdits(source.exportEdits("order"))
+	target.requireDeleteConflict("order", true)
+	_, err := target.Resolve("order", []revtree.RevisionID{own}, newEdit("order", own, "resolved", "crew"))
+	require.NoError(t, err)
+	target.importEdits(source.exportEdits("order"))
+	target.requireDeleteConflict("order", false)
+}

@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 
+	"github.com/portmere/coppice/internal/residency"
 	"github.com/portmere/coppice/internal/revtree"
 )
 
@@ -25,12 +26,17 @@ func (h *Handle) applyImportedEdit(t *transaction, c *change, edit *Edit) (revtr
 		}
 	}
 	write, wasHidden, previousDigest := h.beginWrite(c, edit), c.isHidden, c.state.Digest()
+	isKnown := c.state.Contains(edit.Path[0])
 	revision, err := h.applyEdit(t, c, edit)
 	if err != nil || wasHidden || c.state.LeafCount() == 0 {
 		return revision, err
 	}
-	write.FinishImport(c.state, revision, edit.Routing, c.state.Digest() != previousDigest)
+	isNew := c.state.Digest() != previousDigest
+	write.FinishImport(c.state, revision, edit.Routing, isNew)
 	t.mergeAncestry(c, edit.Routing.Ancestry, writerEntries)
+	if isNew && !isKnown && edit.Deleted {
+		residency.DetectImportedDeletion(c.id, c.state, edit.Routing)
+	}
 	if c.state.Digest() != previousDigest {
 		t.noteOwnEdit(c, revtree.Result{Changed: true})
 		c.isFromClient = true

@@ -164,8 +164,9 @@ func (t *transaction) checkLocalIndexEdit(c *change, edit *Edit) error {
 	if !isSubscriber && t.database.engine.store.options.Profile != ProfileTablet {
 		return nil
 	}
-	// No upstream sends a subscriber a document without channels, so this node has written it, and may delete its indexes.
-	if isSubscriber && c.state.LiveLeafCount() > 0 && len(c.state.ChannelHistory())+len(edit.Channels) == 0 {
+	// No upstream sends a subscriber a leaf without channels, so this node has written it, and may delete its indexes.
+	if parent := c.state.Leaf(edit.Parent); isSubscriber && parent != nil && !parent.Deleted && len(parent.Channels)+len(edit.Channels) == 0 &&
+		(edit.Deleted || len(c.state.ChannelHistory()) == 0) {
 		return nil
 	}
 	if isAffected, err := t.affectsIndexes(c, &revtree.Leaf{Deleted: edit.Deleted, Body: edit.Body}); !isAffected {

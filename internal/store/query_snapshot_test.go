@@ -54,3 +54,15 @@ func TestIndexThatADeviceReturnsIsIgnored(t *testing.T) {
 	requireEqual(t, "result", copyDocument(t, tablet.Handle, restored.db.WithAccess(buildAccess("crew")), "_design/a", false), MergeResult{})
 	requireEqual(t, "leaves", restored.getLeaves("_design/a"), nil)
 }
+
+func TestSubscriberDeletesItsEarlierIndexBesideThatOfTheHub(t *testing.T) {
+	hub := newFixture(t)
+	pulled := hub.apply(Edit{ID: "_design/a", Body: []byte(`{"channels":["crew"],"language":"query"}`), Channels: []string{"crew"}})
+	tablet := newSubscriber(t, hub, "crew")
+	own := tablet.apply(Edit{ID: "_design/a", Body: []byte(`{"language":"query"}`)})
+	tablet.db.firstUnacknowledged.Store(1)
+	copyDocument(t, hub.Handle, tablet.Handle, "_design/a", true)
+	_, err := writeEdit(tablet.Handle, Edit{ID: "_design/a", Parent: pulled, Deleted: true})
+	require.ErrorIs(t, err, ErrForbidden)
+	tablet.apply(Edit{ID: "_design/a", Parent: own, Deleted: true})
+}
