@@ -17,7 +17,9 @@ now covers 32 requests instead of 24, and `TestCheckpointNeverPassesAnUnfinished
 That downloads the bodies of the last two pages with each check. Test: `TestPullDetectsRestoreOfSourceThatAlsoRefusesRevsDiff`.
 
 **Pruned revisions.** A reading of the fix gave this lead, and CouchDB 3.3.1 with a `_revs_limit` of 1 confirmed that it reports an edited document's listed revision as missing.
-Each such edit restarted the session, and five in a row failed the call. A revision that is older than the whole history of the source's winner is now no evidence.
-Test: `TestPullDoesNotTakeAPrunedRevisionForARestore`.
+Each such edit restarted the session, and five in a row failed the call. A revision that was its document's only leaf, and is older than the whole history of the source's winner, is now no evidence.
+The first rule lacked "only leaf". The tester of that fix showed that it excused a lost old branch of a long document, and so skipped changes.
+Beside other leaves, or with a selector, pruning still restarts the session.
+Tests: `TestPullDoesNotTakeAPrunedRevisionForARestore`, `TestPullDoesNotTakeALostBranchForAPrunedRevision`.
 
 **Left.** If the source refuses checkpoints, and every document that its restore has undone is edited `_revs_limit` times past the lost revision before the next check, the restore looks like pruning.

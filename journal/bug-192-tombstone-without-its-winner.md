@@ -10,7 +10,11 @@
 | A `selector` passes the tombstone only | The pull checked only `channels`, and the push nothing | Both omit the tombstones of a live document if the target would have no live leaf |
 | Coppice refuses the winner for a limit, invalid `channels`, a stub, or a creation outside the grants | Only a pending winner held its tombstone back | The tombstone gets the winner's error. The replicator offers it again with the corrected winner |
 
-**Tests.** `TestPushWithholdsTheTombstoneOfAForbiddenWinner`, `TestPullWithholdsTheTombstoneOfAForbiddenWinner`, `TestSelectorCopiesNoTombstoneWithoutItsWinner`,
+**A failed attempt.** At first any refused live revision held back every tombstone, so one invalid loser blocked all resolutions. The tester of that fix found it.
+A tombstone is now withheld only if no live leaf would remain.
+
+**Tests.** `TestInvalidLoserHoldsBackNoTombstone`, `TestInvalidLoserHoldsBackOnlyTheDeletionOfTheLastLeaf`,
+`TestPushWithholdsTheTombstoneOfAForbiddenWinner`, `TestPullWithholdsTheTombstoneOfAForbiddenWinner`, `TestSelectorCopiesNoTombstoneWithoutItsWinner`,
 `TestTombstoneIsWithheldWithAnInvalidWinner`.
 
 **Cost.** One more request for a pushed page with a resolution, between which CouchDB shows the conflict. One more `_bulk_get` for a pulled batch with lone tombstones.

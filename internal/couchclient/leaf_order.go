@@ -1,15 +1,12 @@
 package couchclient
 
-import (
-	"errors"
-	"slices"
-)
+import "errors"
 
-var errLiveLeafFailed = errors.New("the tombstone is withheld, because another revision of the document was not replicated")
+var errLiveLeafFailed = errors.New("the tombstone would delete the document, because another revision of it was not replicated")
 
 // A leafSummary holds what decides when a revision is copied.
 type leafSummary struct {
-	id, revision              string
+	id                        string
 	isDeleted, hasAttachments bool
 }
 
@@ -17,10 +14,13 @@ type leafSummary struct {
 // still to be copied. copyBatch writes those without attachments together, and then each of the others.
 //
 // A tombstone that arrives before the winner deletes the document, and the winner then opens a delete conflict. So it waits
-// for a second call unless it shares a write with every live leaf, and it fails with any other revision of its document.
+// for a second call unless it shares a write with every live leaf. After a failure, copyBatch must withhold it if no live leaf would remain.
 // With mayRefuse, the target can refuse one revision of a write and apply the others, so no write counts as shared.
 func copyLiveLeavesFirst[T any](revisions []T, summarize func(T) leafSummary, mayRefuse bool, result *pageResult, copyBatch func([]T) error) error {
-	hasSeparateWrite := result.listFailedIDs()
+	hasSeparateWrite := map[string]bool{}
+	for id := range result.countFailures() {
+		hasSeparateWrite[id] = true
+	}
 	for _, revision := range revisions {
 		if leaf := summarize(revision); leaf.hasAttachments || mayRefuse && !leaf.isDeleted {
 			hasSeparateWrite[leaf.id] = true
@@ -37,22 +37,16 @@ func copyLiveLeavesFirst[T any](revisions []T, summarize func(T) leafSummary, ma
 	if err := copyBatch(first); err != nil {
 		return err
 	}
-	hasFailed := result.listFailedIDs()
-	return copyBatch(slices.DeleteFunc(tombstones, func(revision T) bool {
-		leaf := summarize(revision)
-		if hasFailed[leaf.id] {
-			result.addFailure(leaf.id, leaf.revision, errLiveLeafFailed)
-		}
-		return hasFailed[leaf.id]
-	}))
+	return copyBatch(tombstones)
 }
 
-func (r *pageResult) listFailedIDs() map[string]bool {
+// countFailures returns the number of failed revisions by document id.
+func (r *pageResult) countFailures() map[string]int {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	hasFailed := make(map[string]bool, len(r.failures))
+	counts := make(map[string]int, len(r.failures))
 	for _, failure := range r.failures {
-		hasFailed[failure.ID] = true
+		counts[failure.ID]++
 	}
-	return hasFailed
+	return counts
 }

@@ -161,3 +161,16 @@ func TestSelectorCopiesNoTombstoneWithoutItsWinner(t *testing.T) {
 		f.requireConverged()
 	})
 }
+
+func TestInvalidLoserHoldsBackNoTombstone(t *testing.T) {
+	forEachDirection(t, func(t *testing.T, f *fixture) {
+		loser, err := revtree.ParseRevisionID("1-0")
+		require.NoError(t, err)
+		resolveConflictOnSource(t, f, store.Edit{}, "{}")
+		writeEdits(t, f.source, store.Edit{ID: "order", Path: []revtree.RevisionID{loser}, Body: []byte(`{"channels":5}`)})
+		if failures := f.replicate().Failures; len(failures) != 1 {
+			t.Errorf("failures = %+v, expected only the invalid leaf", failures)
+		}
+		requireLiveWithoutConflict(t, f.target)
+	})
+}

@@ -94,6 +94,35 @@ func TestPullDoesNotTakeAPrunedRevisionForARestore(t *testing.T) {
 	f.requireConverged()
 }
 
+func TestPullDoesNotTakeALostBranchForAPrunedRevision(t *testing.T) {
+	f := newFixture(t, false)
+	require.NoError(t, f.remote.Database().SetRevsLimit(2))
+	var winner revtree.RevisionID
+	for range 5 {
+		winner = writeEdits(t, f.remote, store.Edit{ID: "order", Parent: winner, Body: []byte("{}")})
+	}
+	branch, err := revtree.ParseRevisionID("1-a")
+	require.NoError(t, err)
+	writeEdits(t, f.remote, store.Edit{ID: "order", Path: []revtree.RevisionID{branch}, Body: []byte("{}")})
+	var hasAnswered, hasRestarted atomic.Bool
+	f.setInterceptor(func(w http.ResponseWriter, r *http.Request, _ http.Handler) bool {
+		if !strings.HasSuffix(r.URL.Path, "_revs_diff") || hasAnswered.Swap(true) {
+			return false
+		}
+		fmt.Fprint(w, `{"order":{"missing":["1-a"]}}`)
+		return true
+	})
+	options := f.buildOptions()
+	options.OnProgress = func(statistics couchclient.Statistics) {
+		hasRestarted.CompareAndSwap(false, strings.Contains(statistics.LastError, "restored"))
+	}
+	_, err = couchclient.Replicate(t.Context(), options)
+	require.NoError(t, err)
+	if !hasRestarted.Load() {
+		t.Error("the pull has not detected the loss of the branch")
+	}
+}
+
 func checkPullDetectsRestore(t *testing.T, isRefused func(*http.Request) bool) {
 	t.Helper()
 	f := newFixture(t, false)

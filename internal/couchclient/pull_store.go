@@ -21,7 +21,7 @@ import (
 
 func (p *puller) storeRevisions(ctx context.Context, revisions []document.Parsed, result *pageResult) error {
 	summarize := func(revision document.Parsed) leafSummary {
-		return leafSummary{revision.ID, revision.Path[0].String(), revision.Deleted, len(revision.Attachments) > 0}
+		return leafSummary{revision.ID, revision.Deleted, len(revision.Attachments) > 0}
 	}
 	return copyLiveLeavesFirst(revisions, summarize, false, result, func(batch []document.Parsed) error { return p.storeBatch(ctx, batch, result) })
 }
@@ -55,6 +55,12 @@ func newEdit(revision *document.Parsed) store.Edit {
 func (p *puller) writeEdits(edits []store.Edit, result *pageResult) error {
 	if len(edits) == 0 {
 		return nil
+	}
+	failureCounts := result.countFailures()
+	for index := range edits {
+		if edits[index].Deleted && failureCounts[edits[index].ID] > 0 {
+			edits[index].LastLeafError = errLiveLeafFailed
+		}
 	}
 	outcomes, err := edit.Editor{Handle: p.local, Logger: p.logger}.Write(edits)
 	if err != nil {

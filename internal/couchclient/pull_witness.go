@@ -21,6 +21,8 @@ var errFeedRolledBack = errors.New("the source lacks a revision that its feed ha
 // barrier it needs no write, and it sees a rollback that stays between two barriers.
 type feedWitness struct {
 	remote *remoteDatabase
+	// omitsLeaves tells that the feed lists only the leaves that match a selector.
+	omitsLeaves bool
 
 	mutex   sync.Mutex
 	changes []change
@@ -38,7 +40,7 @@ func (w *feedWitness) addChanges(changes []change) {
 
 // addNewestChanges adds changes that a filter may have hidden, but whose sequences a rollback would reissue.
 func (w *feedWitness) addNewestChanges(ctx context.Context) error {
-	newest, err := w.remote.readChanges(ctx, request{method: http.MethodGet, path: "/_changes", query: url.Values{"descending": {"true"}, "limit": {"100"}}}, nil)
+	newest, err := w.remote.readChanges(ctx, request{method: http.MethodGet, path: "/_changes", query: url.Values{"descending": {"true"}, "limit": {"100"}, "style": {"all_docs"}}}, nil)
 	w.addChanges(newest.changes)
 	return err
 }
@@ -58,7 +60,7 @@ func (w *feedWitness) verifyChanges(ctx context.Context) error {
 	}
 	missing, err := w.findMissingRevisions(ctx, listed)
 	if err == nil {
-		err = w.removePrunedRevisions(ctx, missing)
+		err = w.removePrunedRevisions(ctx, listed, missing)
 	}
 	if err != nil || len(missing) == 0 {
 		return err
@@ -97,14 +99,17 @@ func (w *feedWitness) findMissingRevisions(ctx context.Context, listed map[strin
 	})
 }
 
-// removePrunedRevisions removes from missing each revision that is older than the whole history of a leaf at the source.
-func (w *feedWitness) removePrunedRevisions(ctx context.Context, missing map[string][]string) error {
-	if len(missing) == 0 {
-		return nil
-	}
+// removePrunedRevisions removes from missing each revision that was the only leaf of its document, and is older than the whole
+// history of the source's winner. No earlier state has such a winner. Beside another leaf, it may be a branch that was lost.
+func (w *feedWitness) removePrunedRevisions(ctx context.Context, listed, missing map[string][]string) error {
 	var references []revisionReference
 	for id := range missing {
-		references = append(references, revisionReference{ID: id})
+		if len(listed[id]) == 1 && !w.omitsLeaves {
+			references = append(references, revisionReference{ID: id})
+		}
+	}
+	if len(references) == 0 {
+		return nil
 	}
 	return w.remote.fetchRevisions(ctx, references, func(reference revisionReference, data jsontext.Value, _ remote.StatusError) error {
 		// Without a readable history, the revisions still count as missing.

@@ -104,6 +104,8 @@ type outgoingRevision struct {
 	path []revtree.RevisionID
 	// sharedAncestor is an ancestor that is a leaf on the target, or "".
 	sharedAncestor string
+	// liveLeafCount counts, for a tombstone, the live leaves of the document that the target has or is sent.
+	liveLeafCount int
 	// unpin releases the attachments, which must outlast the revision if it is superseded before it is sent.
 	unpin func()
 }
@@ -254,13 +256,15 @@ func (p *pusher) listLeaves(source page, result *pageResult) (map[string][]strin
 func (p *pusher) readRevisions(ctx context.Context, id string, present map[string]bool, targetLeaves []string, visit func(*outgoingRevision) (more bool)) (complete bool, err error) {
 	complete = true
 	err = p.viewDocument(id, func(stored *store.Document) error {
-		lacksLiveLeaf := stored.State.LiveLeafCount() > 0
+		liveLeafCount := 0
 		for _, leaf := range stored.State.Leaves() { // the live ones first
 			name := leaf.ID.String()
 			if present[name] {
-				lacksLiveLeaf = lacksLiveLeaf && leaf.Deleted
+				if !leaf.Deleted {
+					liveLeafCount++
+				}
 				continue
-			} else if leaf.Deleted && lacksLiveLeaf {
+			} else if leaf.Deleted && liveLeafCount == 0 && stored.State.LiveLeafCount() > 0 {
 				break
 			}
 			leaf, err := stored.LoadLeaf(leaf)
@@ -274,8 +278,10 @@ func (p *pusher) readRevisions(ctx context.Context, id string, present map[strin
 					continue
 				}
 			}
-			present[name], lacksLiveLeaf = true, false
-			revision := &outgoingRevision{id: id, path: stored.BuildPath(leaf.ID), unpin: stored.PinAttachments(leaf), leaf: revtree.Leaf{
+			if present[name] = true; !leaf.Deleted {
+				liveLeafCount++
+			}
+			revision := &outgoingRevision{id: id, liveLeafCount: liveLeafCount, path: stored.BuildPath(leaf.ID), unpin: stored.PinAttachments(leaf), leaf: revtree.Leaf{
 				ID: leaf.ID, Deleted: leaf.Deleted, Body: slices.Clone(leaf.Body), Attachments: slices.Clone(leaf.Attachments),
 			}}
 			if len(leaf.Attachments) > 0 {

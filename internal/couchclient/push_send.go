@@ -21,7 +21,7 @@ import (
 // sendRevisions relies on State.Leaves, which lists the live leaves first, for a document that spans several calls.
 func (p *pusher) sendRevisions(ctx context.Context, revisions []*outgoingRevision, result *pageResult) error {
 	summarize := func(revision *outgoingRevision) leafSummary {
-		return leafSummary{revision.id, revision.leaf.ID.String(), revision.leaf.Deleted, len(revision.leaf.Attachments) > 0}
+		return leafSummary{revision.id, revision.leaf.Deleted, len(revision.leaf.Attachments) > 0}
 	}
 	return copyLiveLeavesFirst(revisions, summarize, true, result, func(batch []*outgoingRevision) error { return p.sendBatch(ctx, batch, result) })
 }
@@ -29,10 +29,14 @@ func (p *pusher) sendRevisions(ctx context.Context, revisions []*outgoingRevisio
 // sendBatch sends the revisions without attachments in one request, and then each of the others.
 func (p *pusher) sendBatch(ctx context.Context, revisions []*outgoingRevision, result *pageResult) error {
 	var plain, withAttachments []*outgoingRevision
+	failureCounts := result.countFailures()
 	for _, revision := range revisions {
-		if len(revision.leaf.Attachments) > 0 {
+		switch {
+		case revision.leaf.Deleted && revision.liveLeafCount > 0 && revision.liveLeafCount <= failureCounts[revision.id]:
+			result.addFailure(revision.id, revision.leaf.ID.String(), errLiveLeafFailed)
+		case len(revision.leaf.Attachments) > 0:
 			withAttachments = append(withAttachments, revision)
-		} else {
+		default:
 			plain = append(plain, revision)
 		}
 	}

@@ -69,7 +69,7 @@ func newReplication(options Options) (*replication, error) {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 	options.Logger = options.Logger.With("database", options.Local.Database().Name(), "remote", remote.url, "push", options.Push)
-	r := &replication{Options: options, remote: remote, witness: &feedWitness{remote: remote}}
+	r := &replication{Options: options, remote: remote, witness: &feedWitness{remote: remote, omitsLeaves: len(options.Selector)+len(options.Channels) > 0}}
 	if r.checkpointID, err = computeCheckpointID(&options, remote.url); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidOptions, err)
 	}

@@ -44,7 +44,7 @@ func newStub(input *document.AttachmentInput) store.AttachmentStub {
 	}
 	// Without att_encoding_info, CouchDB does not mark such a digest.
 	digest, _ := document.ParseDigest(input.Digest)
-	return store.AttachmentStub{Name: input.Name, MD5: digest, ParentPosition: input.RevisionPosition}
+	return store.AttachmentStub{Name: input.Name, MD5: digest, StatedPosition: input.RevisionPosition, StatedLength: input.Length}
 }
 
 func (h *documentWriter) storeBlob(input *document.AttachmentInput, content io.Reader) (revtree.Attachment, error) {

@@ -280,9 +280,8 @@ func (b *bulkRequest) write() error {
 		if b.newEdits && edit.HasValidationFunction(&entry.edit) {
 			return edit.ErrValidationFunction
 		}
-		if entry.result.Err = failedWinners.CheckTombstone(&entry.edit); entry.result.Err == nil {
-			edits, written = append(edits, entry.edit), append(written, entry)
-		}
+		entry.edit.LastLeafError = failedWinners.CheckTombstone(&entry.edit)
+		edits, written = append(edits, entry.edit), append(written, entry)
 	}
 	results, err := b.writer.newEditor().Write(edits)
 	if err != nil {

@@ -1,21 +1,35 @@
 package httpapi
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+)
 
 // CouchDB's digest of a text attachment covers its gzip encoding, which the stub does not mention.
 func TestStubOfAnEditMatchesByItsRevisionPosition(t *testing.T) {
 	t.Parallel()
 	s := startTestServer(t)
-	s.putPath("order", `"_attachments":{"notes":{"data":"b2s="}},`, "a")
-	formatStub := func(position string) string {
-		return `"_attachments":{"notes":{"stub":true,` + position + `"digest":"` + formatDigest("compressed") + `"}}`
+	formatAttachments := func(data string) string {
+		return fmt.Sprintf(`"_attachments":{"notes":{"content_type":"text/plain","revpos":1,"data":%q},"photo":{"content_type":"image/jpeg","revpos":1,"data":%[1]q}},`, data)
 	}
-	s.expect(412, "PUT", "/db/order?rev=1-a", "{"+formatStub(`"revpos":2,`)+"}")
-	s.expect(412, "PUT", "/db/order?rev=1-a", "{"+formatStub("")+"}")
+	s.putPath("order", formatAttachments("b2s="), "a")
+	s.putPath("order", formatAttachments("bm8="), "0")
+	formatStub := func(name, members, content string) string {
+		return fmt.Sprintf(`"_attachments":{%q:{"stub":true,%s,"digest":%q}}`, name, members, formatDigest(content))
+	}
+	const members = `"revpos":1,"length":2`
+	stub := formatStub("notes", members, "compressed")
+	for _, other := range []string{
+		formatStub("notes", `"revpos":2,"length":2`, "compressed"), formatStub("notes", `"length":2`, "compressed"), formatStub("notes", `"revpos":1,"length":3`, "compressed"),
+		formatStub("notes", members, "no"), // that of the other leaf
+		formatStub("photo", members, "compressed"),
+	} {
+		s.expect(412, "PUT", "/db/order?rev=1-a", "{"+other+"}")
+	}
 	// A replicated revision may have other content at that position, after a COPY.
-	s.expect(412, "PUT", "/db/order?new_edits=false", `{"_revisions":{"start":2,"ids":["b","a"]},`+formatStub(`"revpos":1,`)+"}")
-	revision := s.put("/db/order?rev=1-a", "{"+formatStub(`"revpos":1,`)+"}")
-	s.expect(201, "POST", "/db/_bulk_docs", `{"docs":[{"_id":"order","_rev":"`+revision+`",`+formatStub(`"revpos":1,`)+"}]}").check("*.ok", "true")
+	s.expect(412, "PUT", "/db/order?new_edits=false", `{"_revisions":{"start":2,"ids":["b","a"]},`+stub+"}")
+	revision := s.put("/db/order?rev=1-a", "{"+stub+"}")
+	s.expect(201, "POST", "/db/_bulk_docs", `{"docs":[{"_id":"order","_rev":"`+revision+`",`+stub+"}]}").check("*.ok", "true")
 	expectEqual(t, "attachment content", s.get("/db/order/notes").body, "ok")
 }
 

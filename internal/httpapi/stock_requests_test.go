@@ -159,3 +159,16 @@ func TestTombstoneIsWithheldWithAnInvalidWinner(t *testing.T) {
 		s.expect(404, "GET", "/db/"+test.id, "")
 	}
 }
+
+func TestInvalidLoserHoldsBackOnlyTheDeletionOfTheLastLeaf(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t)
+	for id, members := range map[string]string{"channels": `"channels":5`, "stub": `"_attachments":{"absent":{"stub":true}}`} {
+		s.putPath(id, "", "b", "a")
+		s.putPath(id, "", "c", "a")
+		s.expect(201, "POST", "/db/_bulk_docs", fmt.Sprintf(`{"new_edits":false,"docs":[{"_id":%q,"_rev":"1-z",%s},
+			{"_id":%[1]q,"_deleted":true,"_revisions":{"start":3,"ids":["t","c"]}},
+			{"_id":%[1]q,"_deleted":true,"_revisions":{"start":3,"ids":["u","b"]}}]}`, id, members)).check("*.rev", "1-z 3-u")
+		s.get("/db/"+id).check("_rev", "2-b")
+	}
+}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -29,12 +30,21 @@ func (f FailedWinners) AddFailure(id string, revision revtree.RevisionID, cause 
 	}
 }
 
-// CheckTombstone returns an error that wraps the cause of a failure if edit is a replicated tombstone of another branch.
+// CheckTombstone returns the Edit.LastLeafError of edit. It wraps the cause of a failure if edit is a replicated tombstone of another branch.
 func (f FailedWinners) CheckTombstone(edit *Edit) error {
 	for _, winner := range f[edit.ID] {
 		if edit.Deleted && edit.Path != nil && !slices.Contains(edit.Path, winner.revision) {
-			return fmt.Errorf("%w, because the live revision %s was refused: %w", errTombstoneWithheld, winner.revision, winner.cause)
+			return fmt.Errorf("the live revision %s was refused: %w", winner.revision, winner.cause)
 		}
 	}
 	return nil
+}
+
+// checkLastLeaf refuses a tombstone that would leave state no live leaf, although its sender has one that was refused.
+func (f FailedWinners) checkLastLeaf(state *revtree.State, edit *Edit) error {
+	cause := cmp.Or(edit.LastLeafError, f.CheckTombstone(edit))
+	if cause == nil || slices.ContainsFunc(state.Leaves(), func(leaf *revtree.Leaf) bool { return !leaf.Deleted && !slices.Contains(edit.Path, leaf.ID) }) {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", errTombstoneWithheld, cause)
 }

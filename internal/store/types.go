@@ -95,6 +95,8 @@ type Edit struct {
 	Path []revtree.RevisionID
 	// Routing is that of an exported leaf. It counts only with Path, and only from an administrator or a hub.
 	Routing *revtree.Routing
+	// LastLeafError, if set, refuses a replicated tombstone that would leave no live leaf; see FailedWinners.
+	LastLeafError error `json:"-"`
 	// OverridesTombstone tells Resolve whether the author has seen a tombstone. Nil overrides all.
 	OverridesTombstone func(revtree.RevisionID) bool
 }
@@ -105,8 +107,9 @@ type AttachmentStub struct {
 	MD5  [16]byte
 	// RevisionPosition must match unless it is 0.
 	RevisionPosition uint64
-	// ParentPosition, unless 0, lets a new edit keep the parent's attachment of that position whatever its MD5.
-	ParentPosition uint64
+	// StatedPosition and StatedLength identify the attachment in a new edit if MD5 may cover a gzip encoding; see resolveEncodedStubs.
+	StatedPosition uint64
+	StatedLength   int64
 }
 
 // WriteResult is the outcome of one Edit.

@@ -63,7 +63,7 @@ func (h *Handle) applyEditsInOrder(edits []Edit, order []int, results []WriteRes
 						return nil
 					}
 				}
-				switch err = t.checkLocalIndexEdit(c, edit); {
+				switch err = cmp.Or(t.checkLocalIndexEdit(c, edit), failedWinners.checkLastLeaf(c.state, edit)); {
 				case err != nil:
 				case edit.Routing != nil && edit.Path != nil && h.trustsLeaves():
 					result.Revision, err = h.applyImportedEdit(t, c, edit)
@@ -78,8 +78,6 @@ func (h *Handle) applyEditsInOrder(edits []Edit, order []int, results []WriteRes
 			switch {
 			case edit.Path == nil:
 				result.Err = applyWith(h)
-			case failedWinners.CheckTombstone(edit) != nil:
-				result.Err = failedWinners.CheckTombstone(edit)
 			case len(refusedWinners.listAwaited(edit)) > 0:
 				result.Err = errWinnerRefused
 			default:
@@ -234,6 +232,7 @@ func (h *Handle) applyEdit(t *transaction, c *change, edit *Edit) (revtree.Revis
 	var stubSources []*revtree.Leaf
 	if parent != nil {
 		parentID, stubSources = parent.ID, []*revtree.Leaf{parent}
+		edit = resolveEncodedStubs(edit, parent, c.state)
 	}
 	if leaf.Attachments, err = buildAttachments(edit, parentID.Generation()+1, stubSources, nil); err != nil {
 		return none, err
@@ -312,9 +311,6 @@ func buildAttachments(edit *Edit, generation uint64, ancestors, leaves []*revtre
 		attachment, found := FindStub(stub, ancestors)
 		if !found && stub.MD5 != [16]byte{} {
 			attachment, found = FindStub(stub, leaves)
-		}
-		if !found && edit.Path == nil && stub.ParentPosition != 0 {
-			attachment, found = FindStub(AttachmentStub{Name: stub.Name, RevisionPosition: stub.ParentPosition}, ancestors)
 		}
 		if !found {
 			return nil, fmt.Errorf("%w: no stored attachment matches the stub %q", ErrMissingAttachment, stub.Name)
