@@ -6,8 +6,10 @@
 
 **Cause.** A flush waited for deletions without a limit.
 
-**Fix.** A deletion that blocks a flush for 20 s fails the engine, as every other stalled operation does. One that blocks nothing may take any time.
+**Fix.** A flush that waits for deletions for 20 s fails the engine, as every other stalled operation does. A deletion that blocks nothing may take any time.
 
 **Test.** `TestDeletionThatBlocksWritesFailsTheEngine`.
 
-**Cost.** None. No attempt failed.
+**Attempts.** The first fix restarted the timeout at each completed deletion. Its tester showed that at 15 s for each, a write still blocked for over 90 s.
+
+**Cost.** A disk that slow fails over.

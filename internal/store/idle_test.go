@@ -31,7 +31,12 @@ func TestReleaseMemoryKeepsConcurrentWrites(t *testing.T) {
 		}
 	}
 	verifyLeaves()
-	requireEqual(t, "the block cache is in use", f.store.Statistics().CacheBytes >= minReleasedBytes, true)
+	// A compaction that ends after the reads empties the block cache again.
+	require.WaitUntil(t, "the block cache is in use", func() bool {
+		require.NoError(t, f.store.ReleaseMemory(t.Context()))
+		verifyLeaves()
+		return f.store.Statistics().CacheBytes >= minReleasedBytes
+	})
 
 	require.NoError(t, f.store.ReleaseMemory(t.Context()))
 	requireEqual(t, "the block cache is in use", f.store.Statistics().CacheBytes >= minReleasedBytes, false)

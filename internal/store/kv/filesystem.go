@@ -73,8 +73,8 @@ type failStopFS struct {
 	// openTables has each *failStopFile with isOpenTable until it is closed.
 	openTables sync.Map
 	// beforeFlush runs before a flush creates a table, and may block.
-	beforeFlush                              func()
-	runningRemoveCount, completedRemoveCount atomic.Int32
+	beforeFlush        func()
+	runningRemoveCount atomic.Int32
 }
 
 func newFailStopFS(fs vfs.FS, failure *notify.Latch, onReadError func(error), beforeFlush func()) *failStopFS {
@@ -175,7 +175,6 @@ func (fs *failStopFS) Remove(name string) error {
 		return nil
 	}
 	fs.runningRemoveCount.Add(1)
-	defer fs.completedRemoveCount.Add(1)
 	defer fs.runningRemoveCount.Add(-1)
 	return fs.FS.Remove(name)
 }

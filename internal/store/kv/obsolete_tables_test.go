@@ -44,7 +44,9 @@ func TestDeletionThatBlocksWritesFailsTheEngine(t *testing.T) {
 	bubbletest.Run(t, func(t *testing.T) {
 		resumed := make(chan struct{})
 		e, result := writeWithStalledDeletions(t, resumed)
-		time.Sleep(StallTimeout + 2*time.Second)
+		time.Sleep(StallTimeout / 2)
+		_ = e.fs.Remove("absent") // A deletion that ends does not prolong the wait.
+		time.Sleep(StallTimeout/2 + 2*time.Second)
 		failure := e.Failure.Err()
 		close(resumed)
 		require.NoError(t, <-result) // A failed engine hides errors from Pebble.
