@@ -25,4 +25,4 @@ at any failure, new epoch or lower report. An eviction outside a sync confirms t
 It costs a manual depot one request every 5 s for 5 minutes after a sync. Its clients free nothing once it is cut off, or behind a server of 0.3.0.
 Ending the report with the session would have been simpler, but no manual client of a manual depot could then free space.
 
-**Left.** Nodes of 0.3.0 ignore a lower report. No change to this version alters that.
+**Left.** Nodes of 0.3.0 ignore a lower report. No change to this version alters that. `TestReleaseEvictsNothingOnAWithdrawnReport` is expected to fail.

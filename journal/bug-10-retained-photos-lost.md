@@ -20,3 +20,4 @@ That first blocked two of 200 seeds with connections of 33 KB for good, because 
 A hub on a manual link copied nothing at all, and now does so in each sync: `TestManualHubCopiesTheRetainedAttachments`.
 
 **Left.** After 30 days offline, the edit arrives without a photo that someone has removed. Any finite retention has that end, and without one no removed photo could ever be freed.
+`TestOfflineEditKeepsItsAttachmentBeyondTheRetention` is expected to fail.
