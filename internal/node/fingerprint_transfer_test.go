@@ -7,6 +7,7 @@ import (
 
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/bubbletest"
 	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
@@ -65,6 +66,9 @@ func TestHubGetsTheFingerprintsOfAnotherServer(t *testing.T) {
 }
 
 func TestIdenticalEditIsRecognizedAfterAnyNumberOfEdits(t *testing.T) {
+	if bubbletest.IsRaceBuild {
+		t.Skip("it takes minutes under the race detector")
+	}
 	knownbug.ExpectFailure(t, 26, "hub holds generations [16500 2]")
 	runResumeTest(t, func(f *resumeFixture) {
 		f.editPastIdenticalRevision(f.hub, 16_500, 0)

@@ -8,12 +8,16 @@ import (
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/bubbletest"
 )
 
 // The ids of 2,400 such documents exceed what a server lists for one device.
 const longIDCount, longIDBytes = 2400, document.MaxIDBytes - 32
 
 func TestContinuousLinkRetriesUnlistedDeferrals(t *testing.T) {
+	if bubbletest.IsRaceBuild {
+		t.Skip("it takes minutes under the race detector")
+	}
 	for name, refusalCount := range map[string]int{"beside one refusal": 1, "beside a full list of refusals": longIDCount} {
 		t.Run(name, func(t *testing.T) {
 			runResumeTest(t, func(f *resumeFixture) {
