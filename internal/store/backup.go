@@ -3,6 +3,7 @@ package store
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -84,6 +85,9 @@ func (s *Store) streamBackup(ctx context.Context, destination io.Writer, holdNam
 	}()
 	_, err = io.Copy(destination, source)
 	source.CloseWithError(err)
+	if errors.Is(err, context.Canceled) {
+		err = cmp.Or(context.Cause(ctx), err) // A wait that ctx has ended does not name the cause.
+	}
 	cancel()
 	<-finished
 	if errors.Is(err, ErrCorruption) || errors.Is(err, blob.ErrCorruption) || errors.Is(err, blob.ErrNotFound) {
