@@ -11,6 +11,9 @@ of over 5 s every second and before each commit. It then reseeds its ids and reo
 **Attempts.** Until the clock is set, both runs have the same memory and disk, so only fresh entropy in every edit could tell them apart. A writer id
 for each edit would grow the version vector without a bound, and was rejected.
 
+A node could also keep a leaf with its own dot that is neither on its paths nor in its fingerprints. That was rejected on paper: the hub usually merges first, and an evicted
+fingerprint would cause a false conflict without any fault.
+
 **Tests.** `TestRevertedProcessWhoseClockIsSetLosesNoEdit`. `TestRevertedProcessWhoseClockIsNotSetLosesNoEdit` is expected to fail. No virtual machine
 was used.
 

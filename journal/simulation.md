@@ -409,3 +409,12 @@ Taking the maximum of relayed progress has a cost, which a fourth reading reprod
 A clock in the counter cures that, but depends on the depots' clocks agreeing, and was not taken.
 
 `import --edited` still converts each line alone, so it can change the winner of a document with several lines. Skipping those documents would lose their edits instead.
+
+## Four errors of the checker in the last round
+
+| Seed | What the product did | Correction |
+|---|---|---|
+| 112006821 | `Close` reported a stall of over 20 s, after a jump of the clock | The jump extends the excuse for a process that is shutting down too |
+| 112004268 | A depot that had fallen back to another depot had not yet returned to a hub | The check of the carried deletion waits for the tombstone, up to the convergence timeout |
+| 112006115 | A depot dropped a stock peer's tombstone that had no channel there, once the hubs held it | The node that imported such a tombstone may drop it. The check of two copies still applies |
+| 120007662 | A hub refused a tombstone with a body, of an unknown document whose only channel the tablet had lost | The model of the grants knows that refusal. That seed's schedule changed before the correction, so it does not test it |

@@ -46,12 +46,15 @@ func (f *fleet) checkCarriedDeletion(d *document, random *rand.Rand) {
 		access := r.getAccess()
 		return !access.WriteAll && !slices.Contains(access.Write, formerCrewChannels[0])
 	}
-	depot, leafCount := pickOne(random, depots...), 0
-	runOnReplica(hubs[0], func(p *process) {
-		if o := p.observeDocument(d); o != nil {
-			leafCount = len(o.leaves)
-		}
-	})
+	countHubLeaves := func() (count int) {
+		runOnReplica(hubs[0], func(p *process) {
+			if o := p.observeDocument(d); o != nil {
+				count = len(o.leaves)
+			}
+		})
+		return count
+	}
+	depot, leafCount := pickOne(random, depots...), countHubLeaves()
 	unblockDepots, unblockTablets := f.blockRoutes(hubs, depots, false), f.blockRoutes(hubs, tablets, false)
 	acknowledgedCount := 0
 	for _, r := range []*replica{depot, hubs[0]} {
@@ -86,6 +89,10 @@ func (f *fleet) checkCarriedDeletion(d *document, random *rand.Rand) {
 		syncTablets() // The convergence check does not wait for a document that another depot may not write.
 	}
 	f.waitUntilConverged()
+	// A depot that has fallen back to one without the grant returns to a hub only after minutes.
+	for deadline := time.Now().Add(convergenceTimeout); acknowledgedCount == 2 && !lacksGrant(depot) && countHubLeaves() <= leafCount && time.Now().Before(deadline); {
+		time.Sleep(failoverDuration)
+	}
 	runOnReplica(hubs[0], func(p *process) {
 		o := p.observeDocument(d)
 		if o == nil || acknowledgedCount < 2 || lacksGrant(depot) && len(o.leaves) <= leafCount {

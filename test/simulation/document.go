@@ -111,7 +111,9 @@ func (d *document) hasCreationOutside(subscription []string) bool {
 // canDrop reports whether one of the replica's subscriptions permits it to drop a state that holds revision.
 func (r *replica) canDrop(d *document, revision *model.Revision) bool {
 	return r.mayHaveDiscarded(d, revision) || slices.ContainsFunc(r.subscriptions, func(subscription []string) bool {
-		return d.hasCreationOutside(subscription) || d.CanLeave(subscription) && d.mayLeaveWith(revision, subscription)
+		// A stock peer's tombstone can reach a node that lacks the document, where it has no channel.
+		isUnrouted := subscription != nil && revision.IsImported && revision.Deleted && len(revision.Channels) == 0 && slices.Contains(d.authors[revision], r)
+		return d.hasCreationOutside(subscription) || (isUnrouted || d.CanLeave(subscription)) && d.mayLeaveWith(revision, subscription)
 	})
 }
 

@@ -85,8 +85,10 @@ func (f *fleet) limitConnectionBytes(random *rand.Rand) {
 func (f *fleet) jumpClock(random *rand.Rand) {
 	duration := pickOne(random, 10*time.Second, 2*time.Minute, 2*time.Hour, 21*24*time.Hour)
 	f.logEvent("clock", "jump forward by %v", duration)
-	for _, p := range f.listProcesses() {
-		p.stalls.addClockJump(duration)
+	for _, r := range f.replicas {
+		if p := r.latestProcess.Load(); p != nil {
+			p.stalls.addClockJump(duration)
+		}
 	}
 	scheduler.JumpClock(duration)
 }

@@ -38,6 +38,8 @@ type replica struct {
 	// subscriptions holds every subscription that the replica, or the source of a cloned disk, has had.
 	subscriptions [][]string
 	process       *process // nil while the replica is down or starting
+	// latestProcess is also set while that process shuts down, which a stalled disk delays.
+	latestProcess atomic.Pointer[process]
 	// image is the disk from which the next process starts.
 	image   *vfs.MemFS
 	history *diskHistory
@@ -197,6 +199,7 @@ func (r *replica) getProcess() *process {
 func (r *replica) runProcesses(random *rand.Rand) {
 	for {
 		p := startProcess(r, forkRandom(random))
+		r.latestProcess.Store(p)
 		select {
 		case <-p.stopping:
 		case <-r.fleet.finished:
