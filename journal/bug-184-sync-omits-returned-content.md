@@ -9,4 +9,7 @@ A server already listed the document again when its content arrived. Its clients
 
 **Test.** `TestSyncIsIncompleteWithoutReturnedContent`, and `TestReturnedContentSpreadsAtOnce`, which allows 3 s where two backoffs took up to 120 s.
 
+**What failed.** At first a depot asked the hubs before it answered, and a tablet then asked them too. The tester of this fix measured a minute for each missing attachment while the site's uplink was down.
+A marker now answers without any request, and the first such answer ends the round: `TestSyncAsksOnlyItsServerForMissingContent`.
+
 **Cost.** One request for each missing attachment in each sync, and after each change of its document. While transfers are paused, a link that needs missing content is not caught up.

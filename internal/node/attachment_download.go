@@ -90,6 +90,8 @@ type downloadKey struct {
 	channel string
 	sha     [32]byte
 	length  int64
+	// stopsAtVerdict is store.AttachmentRequest.StopsAtVerdict.
+	stopsAtVerdict bool
 }
 
 func (d *download) getAttachment() revtree.Attachment {
@@ -134,6 +136,9 @@ func (d *download) run(ctx context.Context) (err error) {
 			}
 		} else {
 			failures, index = append(failures, fmt.Errorf("%s: %w", remote.RedactURL(urls[index]), err)), (index+1)%len(urls)
+		}
+		if absence, isAbsence := errors.AsType[*absenceError](err); isAbsence && d.stopsAtVerdict && errors.Is(absence.verdict, store.ErrAbsentInFleet) {
+			break
 		}
 	}
 	return combineFailures(failures)

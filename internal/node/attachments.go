@@ -95,7 +95,7 @@ func (m *attachmentManager) start() {
 
 // waitForDownload implements store.AttachmentSource.
 func (m *attachmentManager) waitForDownload(ctx context.Context, handle *store.Handle, request store.AttachmentRequest) error {
-	d, err := m.joinDownload(handle, downloadKey{handle.Access().Name, request.ID, request.Channel, request.Attachment.SHA256, request.Attachment.Length})
+	d, err := m.joinDownload(handle, downloadKey{handle.Access().Name, request.ID, request.Channel, request.Attachment.SHA256, request.Attachment.Length, request.StopsAtVerdict})
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -161,6 +162,21 @@ func TestReturnedContentSpreadsAtOnce(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		for _, m := range append(clients, f.hub1, f.hub2) {
 			m.requireDownloaded(true, f.photo)
+		}
+	})
+}
+
+func TestSyncAsksOnlyItsServerForMissingContent(t *testing.T) {
+	runWithMissingContent(t, func(t *testing.T, f restoredFleet, _ *member, clients []*member) {
+		link := clients[0].Links()[0]
+		link.Upstreams = buildURLs("depot", "hub-1", "hub-2")
+		require.NoError(t, clients[0].SetLink(link))
+		waitUntilQuiescent()
+		var requestCount atomic.Int64
+		f.setOnAttachmentRequest(func() { requestCount.Add(1) })
+		clients[0].sync()
+		if actual := requestCount.Load(); actual != 1 {
+			t.Errorf("the sync caused %d requests for content, expected only that to the depot", actual)
 		}
 	})
 }

@@ -144,25 +144,20 @@ func (h *Handle) ServeOnDemand(ctx context.Context, request AttachmentRequest, m
 			return content, err
 		}
 	}
+	// A missing marker is a verdict at once. RecoverMissingContent asks the other servers, which may be unreachable.
+	if d.isContentMissing(id, sha) && mayForward {
+		return nil, fmt.Errorf("%w: %w", ErrNotFound, ErrAbsentInFleet)
+	} else if d.isContentMissing(id, sha) {
+		return nil, fmt.Errorf("%w: %w", ErrNotFound, ErrAbsentOnServer)
+	}
 	content, err := d.WithAccess(FullAccess).WithHidden().FetchAttachment(ctx, id, sha)
 	if !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrCorruption) && !errors.Is(err, ErrAbsentInFleet) && !errors.Is(err, ErrAbsentOnServer) {
 		return content, err
 	}
-	// A missing marker is a verdict, whatever the search and the other servers would answer now. Only a hub has not asked those yet.
-	var verdict error
-	if errors.Is(err, ErrContentMissing) {
-		if verdict = fmt.Errorf("%w: %w", ErrNotFound, ErrAbsentInFleet); !mayForward {
-			return nil, fmt.Errorf("%w: %w", ErrNotFound, ErrAbsentOnServer)
-		} else if !d.isHub() {
-			return nil, verdict
-		}
-	}
 	// This node's state of id is older or newer than the client's, which may relay the answer as proof.
 	downloader := d.newRelayHandle(id)
-	if err := downloader.downloadFromFleet(ctx, AttachmentRequest{ID: id, Attachment: request.Attachment}, mayForward); err != nil && ctx.Err() != nil {
+	if err := downloader.downloadFromFleet(ctx, AttachmentRequest{ID: id, Attachment: request.Attachment}, mayForward); err != nil {
 		return nil, err
-	} else if err != nil {
-		return nil, cmp.Or(verdict, err)
 	}
 	defer downloader.ReleaseDownload(id, request.Attachment)
 	if err := d.clearMissingMarker(id, sha); err != nil {

@@ -279,6 +279,7 @@ func (d *Database) RecoverMissingContent(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
+		request.StopsAtVerdict = true
 		failure := d.downloadMissingContent(ctx, request)
 		if err = cmp.Or(err, failure); failure != nil && !errors.Is(failure, ErrAbsentInFleet) && !errors.Is(failure, ErrAbsentOnServer) {
 			d.refetches.lost.addRecheck(request.ID)

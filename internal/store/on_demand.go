@@ -39,6 +39,8 @@ type AttachmentRequest struct {
 	Attachment revtree.Attachment
 	// Channel, unless empty, limits the requester's read grants to it.
 	Channel string
+	// StopsAtVerdict asks no further server after ErrAbsentInFleet.
+	StopsAtVerdict bool
 }
 
 // An AttachmentSource completes handle.ResumeDownload for request with content from an upstream or a peer. It returns
