@@ -13,3 +13,4 @@ The first version had no effect: only the scenario files set the flag of an earl
 **Tests.** `TestDeletionThatAnEarlierReleaseHasJoinedIsADeleteConflict`, and the two scenarios of an older depot's tombstone in `testdata/other_writers.txt`. **Cost.** None measured.
 
 **Left.** If the old node has edited the document before it deleted it, the tombstone looks like that of a resolved conflict. Only the old binary knew.
+Both histories give the same leaves, paths and counters, so a rule that lists one lists each resolution of an older node too. The scenario `old_deletion_after_edit` is expected to fail.

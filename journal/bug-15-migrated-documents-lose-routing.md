@@ -16,3 +16,5 @@ A reader of the document adopts nothing, because it has the ids from this node. 
 **Rejected.** Counting dots to find the unseen revisions: a migration to two hubs doubles them, and every stock device skips revisions.
 
 **Left.** A device that only pulls misses a migrated deletion. A live document that 0.3.0 or earlier has migrated has no record of its unseen revisions.
+`TestDeviceThatOnlyPullsGetsAMigratedDeletion` is expected to fail. Such a device tells the server nothing, and listing the tombstone in every channel would show each crew every deleted id.
+Not tried: reading the parent's body from CouchDB during the copy, which works only before its compaction.

@@ -16,4 +16,7 @@ until a server moves the document. The rank of that fork replicates, so two hubs
 
 **Attempts that failed.** Routing by the first live leaf failed if that was the former crew's. Comparing with any tombstone lets the former crew's own deletion raise its rank.
 
+Routing a first edit in former channels to nobody, as for bug 67, took a live document from its crew when one depot held only its tombstone (seed 122008569,
+`TestAdoptionElsewhereTakesNoLiveDocumentFromItsCrew`). A tombstone without any channel also overruled a depot's two creations, and routed them to nobody (seed 122013202).
+
 **Limit.** A modified device that has read the tombstone's path can claim a later fork. No node has evidence against that.

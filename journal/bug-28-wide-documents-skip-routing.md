@@ -17,4 +17,5 @@ the simulation's reassignment seeds. The `...AtAnyWidth` tests of `internal/stor
 
 **Cost.** A merge of a difference takes time linear in the leaves and writers. A wide document that a depot has discarded takes one more round trip and a leaf list in each pull from it.
 
-**Left.** A one-shot client that may still read a wide document, but does not subscribe to its new channel, and has it from a stale depot, hides it at the following sync.
+A review of the code suggested that a one-shot client which may still read a wide document, but does not subscribe to its new channel, keeps a stale depot's copy for one more sync.
+That did not occur with 20 or 2,500 documents, nor on a slow link, so nothing was changed. `TestOneSyncRemovesEveryStaleWideDocument` keeps the case.

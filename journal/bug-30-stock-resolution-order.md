@@ -20,3 +20,4 @@ A stock replicator can also push the tombstone in an earlier request than the wi
 A server remembers the last 8,192 such offers (`internal/store/offered_leaves.go`), and the winner then reverts what the tombstone did: `TestStockResolutionHasOneResultAcrossRequests`.
 
 **Left.** The document reads as deleted between the two requests, as in CouchDB. If the server restarts between them, or they reach two servers, it is listed as a delete conflict.
+`TestStockResolutionHasOneResultAcrossARestart` is expected to fail.

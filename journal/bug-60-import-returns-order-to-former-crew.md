@@ -11,3 +11,4 @@
 **Cost.** Each line repeats the document's channel history.
 
 **Left.** An export from a server of 0.3.0 or earlier has no routing, and `import` does not warn of that.
+Its leaves and paths are the same whichever branch holds the move, so no rule can choose. `TestImportWithoutRoutingReturnsNoConflictToAFormerCrew` is expected to fail.

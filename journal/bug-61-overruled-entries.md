@@ -21,3 +21,4 @@ assignments (`concurrent.go`); the merge restates the result, so 0.3.0 reads the
 **Cost.** About 10 bytes for a document that a hub has reassigned, and for each restatement.
 
 **Left.** Restatements that 0.3.0 writes have no rank, and keep the old behaviour until the next move on a server.
+The scenario `restatement_without_rank` is expected to fail.

@@ -21,3 +21,4 @@ creation's channel unmarked routed the tombstone to it (model seed 8882).
 
 **Left.** A conflict that a 0.2.0 server has joined goes to both crews, as on that server: nothing tells whether the holder or a former one moved the leaf.
 A hub that is already at 0.3.0 has lost the evidence, and keeps its routing.
+The scenario `old_server_joined_conflict` is expected to fail: no node has recorded which of the two leaves is the move.

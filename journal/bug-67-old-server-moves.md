@@ -12,7 +12,8 @@
 
 A return to a former channel is evident from the [assigning revision](bug-68-old-tablet-moves.md), or if it extends the assigned leaf, which also covers an assignment by 0.3.0.
 
-**Left.** After an assignment by 0.3.0, which records neither marks nor its revision, an old server's move is ignored if a concurrent edit of its parent reaches the hub first.
+**Left.** If an earlier release made the assignment, no assigning revision is recorded. An old server's return to a former channel then loses to a concurrent edit.
+The scenario `old_server_return_after_unrecorded_revision` is expected to fail.
 
 A tester of this fix found that it misrouted one case that 0.3.0 had right. A tombstone names no channel, so a document that an old server had deleted went to the channels that
 are new since the assignment, even if the server had moved it back or had only added them. A plain move and a deletion leave the same state, so no rule can route the tombstone itself.

@@ -25,3 +25,5 @@ a return that no write has recorded. The last two scenarios show both.
 
 **Left.** After a restore of the only hub, a 0.2.0 tablet or depot does not offer its removals back, so the tablet lacks the order until its next change.
 `TestRestoreReturnsADocumentToATabletWithoutRemovalOffers` is expected to fail.
+A tester of this fix showed that a return to a former channel is also still ignored beside a concurrent deletion, in a conflict of two current leaves, and beside a concurrent edit if an earlier release
+made the assignment. No fix was tried. The scenarios `old_tablet_return_beside_deletion` and `old_tablet_return_in_conflict` are expected to fail.

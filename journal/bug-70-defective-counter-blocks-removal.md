@@ -17,3 +17,5 @@ other removal, the device's guard gives the affected leaves a new dot, uploads t
 **Cost.** Without a fingerprint, the uploaded leaf becomes a conflict.
 
 **Left.** If no former grant admits that upload, the device keeps the document and lists it as refused until it is discarded.
+The server has no evidence that it has the leaf, and the device no right to write it, so dropping could lose an edit and accepting would bypass a revocation.
+`TestDeviceWithoutAnyGrantDropsALeafThatAnInflatedCounterCovers` is expected to fail.

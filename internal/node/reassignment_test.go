@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/require"
 )
@@ -92,4 +93,32 @@ func TestStaleCopyOfADocumentThatWasNeverHeldIsRemoved(t *testing.T) {
 			require.ErrorIs(t, tablet.getHandle().View("order", func(*store.Document) error { return nil }), store.ErrNotFound)
 		})
 	}
+}
+
+func TestOneSyncRemovesEveryStaleWideDocument(t *testing.T) {
+	runResumeTest(t, func(f *resumeFixture) {
+		const tombstoneCount = 17
+		f.grants["token"] = store.Access{Name: "tablet", ReadAll: true, Write: crewChannels}
+		depot := f.addSubscriber("second", node.RoleDepot, "hub", crewChannels, nil)
+		ids := f.generateIDs(20, 0)
+		f.hub.writeMany(ids, "crew")
+		var tombstones []store.Edit
+		for index := range tombstoneCount * len(ids) {
+			path := []revtree.RevisionID{revtree.NewHashedRevisionID(1, [16]byte{byte(index % tombstoneCount)})}
+			tombstones = append(tombstones, store.Edit{ID: ids[index/tombstoneCount], Deleted: true, Path: path})
+		}
+		_, err := f.hub.getHandle().Write(tombstones)
+		require.NoError(t, err)
+		waitUntilQuiescent()
+		depot.SetOnline(false)
+		f.hub.writeMany(ids, "other")
+		f.tablet.sync()
+		f.setUnreachable("hub")
+		f.tablet.sync()
+		f.tablet.requireDocumentCount(uint64(len(ids)) + 1)
+		f.setUnreachable("second")
+		f.useSlowLink(1 << 30)
+		f.tablet.sync()
+		f.tablet.requireDocumentCount(1)
+	})
 }

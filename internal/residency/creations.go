@@ -37,7 +37,7 @@ func listRelatedLeaves(state *revtree.State, transfer *revtree.Transfer, link Li
 
 // decideCreations sets m.creations and m.creationChannels.
 func (m *Merge) decideCreations(state *revtree.State, link Link) {
-	if m.isRelated && (m.hasDecidedBefore(link) || !m.routesOtherCreation(state, link.Sender)) {
+	if m.isRelated && (lacksAllChannels(state) || m.hasDecidedBefore(link) || !m.routesOtherCreation(state, link.Sender)) {
 		return
 	}
 	// Without a hub on the link, a state that has passed through one, or has the later move, is the likelier first creation.

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -23,6 +24,7 @@ import (
 //	toggle NODE LEAF PARENT CHANNEL N N writes, of which every second adds a channel to CHANNEL
 //	edit NODE LEAF PARENT CHANNELS N  N writes with the same channels
 //	mark NODE CHANNEL                 the entry of a channel that was never assigned
+//	restate NODE CHANNELS             a restatement by release 0.3.0, which has no rank
 //	upgrade OLD-NODE NODE             NODE gets a copy of the state
 //	pull CLIENT SERVER
 //	push CLIENT SERVER SENDER [refused]
@@ -186,6 +188,10 @@ func (s *scenario) runCommand(fields []string) error {
 	case "mark":
 		markUnassignedChannels(s.states[fields[1]], fields[2:])
 		return nil
+	case "restate":
+		state := s.states[fields[1]]
+		state.Assign(revtree.Assignment{Number: (state.Assignment().Number + 1) | 1, Channels: parseChannels(fields[2])})
+		return nil
 	case "pull":
 		return s.mergeState(fields[1], fields[2], SenderUpstream)
 	case "push":
@@ -208,6 +214,26 @@ func TestScenarios(t *testing.T) {
 	t.Run("narrow", func(t *testing.T) { runScenarios(t, "testdata/*.txt", 0, 0) })
 	t.Run("wide", func(t *testing.T) { runScenarios(t, "testdata/*.txt", wideAncestorCount, 0) })
 	t.Run("wide and pruned", func(t *testing.T) { runScenarios(t, "testdata/*.txt", wideAncestorCount, prunedRevsLimit) })
+}
+
+func TestOpenScenarios(t *testing.T) {
+	for _, test := range []struct {
+		name      string
+		bugNumber int
+		failure   string
+	}{
+		{"old_deletion_after_edit", 144, "expect hub a delete-conflict: actual [a]"},
+		{"restatement_without_rank", 61, "expect hub d conflict: actual [b conflict]"},
+		{"old_server_joined_conflict", 63, "expect hub b conflict: actual [a,b conflict]"},
+		{"old_server_return_after_unrecorded_revision", 67, "expect hub a conflict: actual [b conflict]"},
+		{"old_tablet_return_beside_deletion", 68, "expect hub a delete-conflict: actual [b delete-conflict]"},
+		{"old_tablet_return_in_conflict", 68, "expect hub a conflict: actual [b conflict]"},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			knownbug.ExpectFailure(t, test.bugNumber, test.failure)
+			runScenarios(t, "testdata/open/"+test.name+".txt", 0, 0)
+		})
+	}
 }
 
 func runScenarios(t *testing.T, pattern string, ancestorCount, revsLimit int) {

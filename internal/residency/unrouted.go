@@ -33,9 +33,7 @@ func (s *snapshot) routeByLatestFork(state *revtree.State) {
 	if fork.Rank <= deletion.ForkRank {
 		return
 	}
-	isFormer := containsAll(revtree.SubtractChannels(s.history, current), fork.Channels) && !slices.ContainsFunc(fork.Channels, func(channel string) bool {
-		return state.VersionVector().GetChannelNumber(channel) == revtree.UnassignedNumber // It is adopted.
-	})
+	isFormer := !fork.IsUnseen && containsAll(revtree.SubtractChannels(s.history, current), fork.Channels)
 	if deletion.ForkRank == 0 && isFormer && !fork.IsAtParent {
 		fork.Channels = nil // The document may have left those channels, or returned to them.
 	}

@@ -143,8 +143,8 @@ type Fork struct {
 	// Rank is UnroutedDeletion.ForkRank for those leaves. It is 0 without a live leaf, or if the tombstone has been extended.
 	Rank     uint64
 	Channels []string
-	// IsAtParent is set if they extend the tombstone's parent.
-	IsAtParent bool
+	// IsAtParent is set if they extend the tombstone's parent, and IsUnseen if no channel of the tombstone's path is known.
+	IsAtParent, IsUnseen bool
 }
 
 // FindLatestFork costs O(live leaves).
@@ -160,7 +160,7 @@ func (s *State) FindLatestFork() (latest Fork) {
 			continue
 		}
 		if rank := tombstone.getPath().findForkGeneration(b.getPath()) + 1; rank > latest.Rank {
-			latest = Fork{rank, b.Channels, rank > 1 && rank == tombstone.ID.generation}
+			latest = Fork{rank, b.Channels, rank > 1 && rank == tombstone.ID.generation, tombstone.ID.generation <= s.GetUnseenGeneration()}
 		} else if rank == latest.Rank {
 			latest.Channels = UnionChannels(latest.Channels, b.Channels)
 		}

@@ -271,3 +271,26 @@ func TestSecondHubKeepsAMigratedTombstoneOpenToItsLastHolder(t *testing.T) {
 	exchangeStates()
 	second.requireCurrentChannels("a", "last")
 }
+
+// One depot has only a tombstone of the document, which a device has adopted there.
+func TestAdoptionElsewhereTakesNoLiveDocumentFromItsCrew(t *testing.T) {
+	hub, depot := newServerFixture(t, ProfileServer), newServerFixture(t, ProfileDepot)
+	hub.addBranch("a", []string{"crew"}, "1-a")
+	depot.apply(newStockEdit(t, nil, "3-t", "2-x", "1-x"))
+	require.NoError(t, uploadEdit(t, depot.db.WithAccess(buildAccess("other")), newStockEdit(t, []string{"crew"}, "2-y", "1-x"), true))
+	tablet := newSubscriber(t, hub, "crew", "other")
+	require.NoError(t, copyDocument(t, depot.Handle, tablet.Handle, "a", true).Err)
+	require.NoError(t, copyDocument(t, tablet.Handle, hub.db.WithAccess(buildAccess("crew", "other")), "a", false).Err)
+	hub.requireCurrentChannels("a", "crew")
+}
+
+func TestMigratedTombstoneOverrulesNoCreationThatADepotHasJoinedWithIt(t *testing.T) {
+	hub, depot := newServerFixture(t, ProfileServer), newDepot(t)
+	hub.apply(newStockEdit(t, nil, "2-t", "1-a"))
+	depot.addBranch("a", []string{"crew", "other"}, "1-a")
+	depot.apply(newStockEdit(t, nil, "2-t", "1-a"))
+	depot.apply(newStockEdit(t, []string{"crew"}, "1-b"))
+	server := hub.db.WithAccess(Access{Name: "depot", ReadAll: true, WriteAll: true, Tier: TierDepot})
+	require.NoError(t, copyDocument(t, depot.Handle, server, "a", false).Err)
+	hub.requireCurrentChannels("a", "crew", "other")
+}
