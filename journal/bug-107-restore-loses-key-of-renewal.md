@@ -12,6 +12,6 @@
 
 **Cost.** Up to three more connections after that refusal.
 
-**Second fix.** A key that a rotation generated is signed by its predecessor, and a depot returns it ([bug 54](bug-54-revocations-that-do-not-hold.md)), so the tokens that it issued stay valid.
+**Second fix.** A key that a rotation generated is signed by its predecessor, and a depot returns it ([bug 54](bug-54-revocations-that-do-not-hold.md)), so the tokens that it issued stay valid, provided that the hub can verify one depot's token ([bug 221](bug-221-depot-token-of-later-key.md)).
 
 **Left.** A token that was issued, not renewed, with a lost key that a restore generated. Nothing that the hub trusts has signed that key, so accepting it from a depot would let a depot issue tokens (`TestTokenThatWasIssuedBetweenTwoRestoresStaysValid`).

@@ -13,3 +13,5 @@ A credential's record has the time of its last final revocation.
 **Tests.** `TestPendingRevisionWaitsForTheRecordThatFollowsARevocation`, `TestOnlyAFinalRevocationWithdrawsACredential`.
 
 **Cost.** Revisions that were sent with a stolen token also outlast a replacement with the same grants. Revoking the credential first discards them.
+
+**Left.** Behind a hub of 0.3.0 or earlier: [bug 222](bug-222-pending-revisions-behind-earlier-hub.md).

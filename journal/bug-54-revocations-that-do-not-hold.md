@@ -17,7 +17,7 @@ A signature would add nothing, since a modified peer receives the dialling hub's
 **Cost.** A compromised depot can revoke credentials on a restored hub, once. A hub whose token was replaced syncs with no peer until the new one is installed.
 
 **Second fix.** A hub on a volume snapshot records no loss, so it still ignored the revocations of later keys. The chain now covers that case: a key's record has
-its predecessor's signature, and a depot returns the keys that the hub lacks before the revocations. That gives the thief of a key nothing new, since it can sign a hub's token.
+its predecessor's signature, and a depot returns the keys that the hub lacks with the revocations ([bug 219](bug-219-stale-depot-returns-revoked-key.md)). That gives the thief of a key nothing new, since it can sign a hub's token.
 `TestHubOnAVolumeSnapshotGetsItsLaterKeysFromADepot` and `TestHubAcceptsOnlyAKeyThatAnUnrevokedOneHasEndorsed` show it. It costs 19 bytes for each key in the hub's digest.
 
-**Left.** A peer of 0.3.0 or earlier with a replaced token is not recognized. The chain ends at a key that was revoked or generated by a restore after the snapshot, or by 0.3.0 or earlier (`TestHubOnAVolumeSnapshotFollowsARevocationAfterALaterRestore`).
+**Left.** A peer of 0.3.0 or earlier with a replaced token is not recognized. The chain ends at a key that the hub knows to be revoked, or that was generated by a restore after the snapshot, or by 0.3.0 or earlier (`TestHubOnAVolumeSnapshotFollowsARevocationAfterALaterRestore`).

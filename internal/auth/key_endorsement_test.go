@@ -26,7 +26,7 @@ func TestHubAcceptsOnlyAKeyThatAnUnrevokedOneHasEndorsed(t *testing.T) {
 			require.NoError(t, err)
 			keys := hub.replica.listEndorsedKeys(restored.replica.listKeyIDs())
 			modify(restored, &keys[0])
-			require.NoError(t, restored.AcceptSignedRevocations(&Principal{Name: "depot-1"}, SignedRevocationPage{Keys: slices.Repeat(keys, 2)}))
+			require.NoError(t, restored.AcceptSignedRevocations(&Principal{Name: "depot-1"}, SignedRevocationPage{Keys: slices.Repeat(keys, 2), AreKeysFinal: true}))
 			if _, isKnown := restored.replica.getKey(computeKeyID(keys[0].PublicKey)); isKnown != (name == "intact") {
 				t.Errorf("isKnown = %t, expected %t", isKnown, !isKnown)
 			}

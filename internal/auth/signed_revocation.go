@@ -117,8 +117,8 @@ func (a *Authenticator) restoreSignedRevocations(signedRevocations []SignedRevoc
 var errSignerUnknown = errors.New("its signing key is unknown or revoked")
 
 // verifySignedRevocation rejects a revoked key, with which its thief could lock out every device.
-func (a *Authenticator) verifySignedRevocation(signedRevocation SignedRevocation) error {
-	switch key, isKnown := a.replica.getKey(signedRevocation.KeyID); {
+func (a *Authenticator) verifySignedRevocation(signedRevocation SignedRevocation, chain keyChain) error {
+	switch key, isKnown := a.replica.getChainKey(chain, signedRevocation.KeyID); {
 	case !isKnown || len(key.PublicKey) != ed25519.PublicKeySize || key.Revoked:
 		return errSignerUnknown
 	case !ed25519.Verify(key.PublicKey, signedRevocation.encodeStatement(), signedRevocation.Signature):

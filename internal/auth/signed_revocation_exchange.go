@@ -34,8 +34,9 @@ type SignedRevocationDigest struct {
 type SignedRevocationPage struct {
 	SignedRevocations []SignedRevocation `json:"withdrawals"`
 	IsLast            bool               `json:"last"`
-	// Keys precedes all signed revocations.
-	Keys []EndorsedKey `json:"keys,omitempty"`
+	// Keys verifies the signed revocations of this page. AreKeysFinal tells that no more of those follow, so Keys can be published.
+	Keys         []EndorsedKey `json:"keys,omitempty"`
+	AreKeysFinal bool          `json:"keys_final,omitzero"`
 
 	// The remaining fields answer a LossTime. Users follows all signed revocations.
 	Users []UserVersion `json:"users,omitempty"`
@@ -60,8 +61,11 @@ func (a *Authenticator) GetSignedRevocationDigest() (SignedRevocationDigest, err
 
 // AcceptSignedRevocations durably applies those of page that a hub has signed or that precede a loss of keys, and logs the others.
 func (a *Authenticator) AcceptSignedRevocations(sender *Principal, page SignedRevocationPage) error {
-	if count := max(len(page.SignedRevocations), len(page.Keys), len(page.Users), len(page.GrantDigests)); count > maxPageSignedRevocations {
+	if count := max(len(page.SignedRevocations), len(page.Users), len(page.GrantDigests)); count > maxPageSignedRevocations {
 		return fmt.Errorf("%w: a list of the page has %d elements, expected at most %d", ErrInvalidRequest, count, maxPageSignedRevocations)
+	}
+	if len(page.Keys) > maxListedKeyIDs {
+		return fmt.Errorf("%w: the page has %d keys, expected at most %d", ErrInvalidRequest, len(page.Keys), maxListedKeyIDs)
 	}
 	unlock, err := a.beginManagement()
 	if err != nil {
@@ -72,16 +76,14 @@ func (a *Authenticator) AcceptSignedRevocations(sender *Principal, page SignedRe
 	if err != nil {
 		return err
 	}
-	if err := a.acceptEndorsedKeys(sender.Name, page.Keys); err != nil {
-		return err
-	}
-	var accepted []SignedRevocation
+	chain := a.replica.verifyKeyChain(page.Keys)
+	var accepted, unverified []SignedRevocation
 	for _, signedRevocation := range page.SignedRevocations {
 		id := signedRevocation.RecordID
 		if signedRevocation.Before <= a.replica.signedRevocations.getCutoff(id) || slices.ContainsFunc(accepted, func(w SignedRevocation) bool { return w.RecordID == id }) {
 			continue
 		}
-		err := a.verifySignedRevocation(signedRevocation)
+		err := a.verifySignedRevocation(signedRevocation, chain)
 		if errors.Is(err, errSignerUnknown) && lossTime > 0 && a.mayHaveLostKeys() && signedRevocation.Before <= lossTime+maxClockSkew.Milliseconds() && isRevocableRecord(id) {
 			if err = a.prepareSigningKeys(); err != nil {
 				return err
@@ -90,6 +92,9 @@ func (a *Authenticator) AcceptSignedRevocations(sender *Principal, page SignedRe
 		} else if err != nil {
 			a.options.Logger.Error("a depot holds a revocation that this hub cannot verify; repeat it if it is genuine",
 				"depot", sender.Name, "record", fmt.Sprintf("%.200s", id), "error", err)
+			if errors.Is(err, errSignerUnknown) && isRevocableRecord(id) {
+				unverified = append(unverified, signedRevocation)
+			}
 			continue
 		}
 		a.options.Logger.Warn("a depot returned a revocation that this hub lacked", "depot", sender.Name, "record", id)
@@ -97,6 +102,16 @@ func (a *Authenticator) AcceptSignedRevocations(sender *Principal, page SignedRe
 	}
 	if err := a.restoreSignedRevocations(accepted); err != nil {
 		return err
+	}
+	if unverifiedCount, err := a.updateUnverifiedCutoffs(unverified); err != nil {
+		return err
+	} else if page.AreKeysFinal && unverifiedCount == 0 {
+		if err := a.publishKeyChain(sender.Name, chain); err != nil {
+			return err
+		}
+	} else if page.AreKeysFinal && len(chain) > 0 {
+		a.options.Logger.Error("the signing keys that a depot returned stay unused until the revocations that this hub cannot verify are repeated",
+			"depot", sender.Name, "revocations", unverifiedCount)
 	}
 	if lossTime > 0 {
 		if err := a.acceptLossReport(sender.Name, page, lossTime); err != nil {
@@ -151,16 +166,17 @@ func (a *Authenticator) ReturnSignedRevocations(ctx context.Context, client *htt
 		}
 		return reply, err
 	}
+	var keys []EndorsedKey
 	if len(hub.KeyIDs) > 0 {
-		for keys := range slices.Chunk(a.replica.listEndorsedKeys(hub.KeyIDs), maxPageSignedRevocations) {
-			if _, err := sendPage(SignedRevocationPage{Keys: keys}); err != nil {
-				return err
-			}
-		}
+		keys = a.replica.listEndorsedKeys(hub.KeyIDs)
 	}
 	for remaining := a.replica.signedRevocations.listDifferent(hub.Digest); ; {
-		count := min(len(remaining), maxPageSignedRevocations)
-		_, err := sendPage(SignedRevocationPage{SignedRevocations: remaining[:count], IsLast: count == len(remaining) && hub.LossTime == 0})
+		// The first page is the short one, so that the revocations of keys, which end the chain, share the last.
+		count := (len(remaining)-1)%maxPageSignedRevocations + 1
+		isFinal := count == len(remaining)
+		_, err := sendPage(SignedRevocationPage{
+			SignedRevocations: remaining[:count], IsLast: isFinal && hub.LossTime == 0, Keys: keys, AreKeysFinal: isFinal && len(keys) > 0,
+		})
 		if remaining = remaining[count:]; err != nil || len(remaining) == 0 && hub.LossTime == 0 {
 			return err
 		} else if len(remaining) == 0 {

@@ -1,0 +1,43 @@
+package simulation
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/test/knownbug"
+	"github.com/portmere/coppice/test/require"
+)
+
+// checkDepotTokenOfLaterKey restores a hub whose only depot has a token of a key that the backup lacks.
+func checkDepotTokenOfLaterKey(t *testing.T, reissuesAfterRestore bool) {
+	runAuthScenario(t, 1, func(t *testing.T, f *authFleet, depot *authServer) {
+		hub := f.hubs[0]
+		replaceDepotToken := func() {
+			grants := auth.Grants{databaseName: {Read: []string{auth.AllChannels}, Write: []string{auth.AllChannels}}}
+			issued, err := hub.process.authenticator.Issue(auth.IssueRequest{Credentials: []auth.Credential{{Name: depot.name, Role: auth.RoleDepot, Grants: grants}}, Replace: true})
+			require.NoError(t, err)
+			depot.link.Token = issued[0].Token
+			require.NoError(t, depot.process.node.SetLink(depot.link))
+			time.Sleep(quietTime)
+		}
+		hub.takeBackup()
+		for range 2 {
+			hub.requireReply(t, "", "POST /_keys", http.StatusCreated, "")
+		}
+		laterToken := hub.replaceCredential(t, "later", 0, "crew-1")
+		replaceDepotToken()
+		if hub.restoreBackup(); reissuesAfterRestore {
+			replaceDepotToken()
+		}
+		hub.requireReply(t, laterToken, "GET /orders", http.StatusOK, "")
+	})
+}
+
+func TestRestoredHubAdmitsADepotWhoseTokenHasALaterKey(t *testing.T) {
+	knownbug.ExpectFailure(t, 221, "signing key is not known")
+	checkDepotTokenOfLaterKey(t, false)
+}
+
+func TestDepotWithANewTokenReturnsTheLaterKeys(t *testing.T) { checkDepotTokenOfLaterKey(t, true) }
