@@ -24,7 +24,7 @@ import (
 //	toggle NODE LEAF PARENT CHANNEL N N writes, of which every second adds a channel to CHANNEL
 //	edit NODE LEAF PARENT CHANNELS N  N writes with the same channels
 //	mark NODE CHANNEL                 the entry of a channel that was never assigned
-//	restate NODE CHANNELS             a restatement by release 0.3.0, which has no rank
+//	assign NODE CHANNELS NUMBER       an assignment by release 0.3.0, which has no rank
 //	upgrade OLD-NODE NODE             NODE gets a copy of the state
 //	pull CLIENT SERVER
 //	push CLIENT SERVER SENDER [refused]
@@ -188,10 +188,10 @@ func (s *scenario) runCommand(fields []string) error {
 	case "mark":
 		markUnassignedChannels(s.states[fields[1]], fields[2:])
 		return nil
-	case "restate":
-		state := s.states[fields[1]]
-		state.Assign(revtree.Assignment{Number: (state.Assignment().Number + 1) | 1, Channels: parseChannels(fields[2])})
-		return nil
+	case "assign":
+		number, err := strconv.ParseUint(fields[3], 10, 64)
+		s.states[fields[1]].Assign(revtree.Assignment{Number: number, Channels: parseChannels(fields[2])})
+		return err
 	case "pull":
 		return s.mergeState(fields[1], fields[2], SenderUpstream)
 	case "push":
@@ -223,6 +223,7 @@ func TestOpenScenarios(t *testing.T) {
 		failure   string
 	}{
 		{"old_deletion_after_edit", 144, "expect hub a delete-conflict: actual [a]"},
+		{"creations_united_by_old_depot", 52, "expect hub a conflict: actual [a,c conflict]"},
 		{"restatement_without_rank", 61, "expect hub d conflict: actual [b conflict]"},
 		{"old_server_joined_conflict", 63, "expect hub b conflict: actual [a,b conflict]"},
 		{"old_server_return_after_unrecorded_revision", 67, "expect hub a conflict: actual [b conflict]"},
