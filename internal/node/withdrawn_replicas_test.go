@@ -291,7 +291,7 @@ func TestManyDamagedDocumentsOnAHubStopNoOtherEviction(t *testing.T) {
 		hub2.losePhoto("damaged-0", lost)
 		tablet := f.add("tablet", node.RoleTablet, node.Link{Upstreams: buildURLs("hub-1"), Channels: []string{"crew"}, OnDemand: true, AttachmentBudgetBytes: 1})
 		photo := tablet.attachPhoto("a")
-		time.Sleep(10 * time.Second) // Each further round of retries requests all 300 documents.
+		waitUntilQuiescent()
 		if actual := len(hub2.getDatabase().ListDamagedDocuments(1000)); actual != 300 {
 			t.Fatalf("hub-2 has %d damaged documents, expected 300", actual)
 		}

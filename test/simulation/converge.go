@@ -196,11 +196,6 @@ func (r *replica) isPushForbidden(access store.Access, client, hub *observation)
 	if !access.WriteAll && hub.leaves == nil && !slices.ContainsFunc(leaves, isRoutable) && slices.ContainsFunc(leaves, hasContent) && !model.Intersects(client.history, access.Write) {
 		return true
 	}
-	// Nor to one with a body.
-	hasBody := func(leaf *model.Revision) bool { return leaf.Body != plainTombstone.Body }
-	if !access.WriteAll && hub.leaves == nil && !slices.ContainsFunc(leaves, isRoutable) && !model.Intersects(client.history, access.Write) && slices.ContainsFunc(leaves, hasBody) {
-		return true
-	}
 	// Nor does it take a current channel from a depot's tombstone.
 	isLive := func(leaf *model.Revision) bool { return !leaf.Deleted }
 	isUngranted := func(channel string) bool { return !slices.Contains(access.Write, channel) }
