@@ -27,3 +27,7 @@ Cost: a capability. Such a document travels twice, with up to 2 MiB of fingerpri
 
 **Left.** After 16,384 later edits the fingerprint is gone: `TestIdenticalEditIsRecognizedAfterAnyNumberOfEdits` is expected to fail. No bounded record can do better. The two copies share only
 their id, and a node that has forgotten it cannot tell it from a real offline edit, which it must keep. Ids that only a tablet, or a server of 0.3.0 or earlier, has pruned reach no hub.
+
+The tester of this fix found that a hub asks only when a server's transfer adds the leaf. If a tablet carries the state there first, or a depot that has no fingerprints of it refills a replaced hub,
+the equal state of the server that has them is never transferred. `TestHubGetsTheFingerprintsOfAStateThatATabletHasCarried` is expected to fail. Not yet tried: the hub would store the gap, and request the document from each server.
+That tester also showed that no hub asked at a `revs_limit` of 1, which is fixed: `TestHubGetsFingerprintsAtARevsLimitOfOne`.

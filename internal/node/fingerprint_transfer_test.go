@@ -1,11 +1,13 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/bubbletest"
 	"github.com/portmere/coppice/test/knownbug"
@@ -74,5 +76,42 @@ func TestIdenticalEditIsRecognizedAfterAnyNumberOfEdits(t *testing.T) {
 		f.editPastIdenticalRevision(f.hub, 16_500, 0)
 		f.tablet.sync()
 		f.hub.requireGenerations("order", 16_500)
+	})
+}
+
+func TestHubGetsFingerprintsAtARevsLimitOfOne(t *testing.T) {
+	runResumeTest(t, func(f *resumeFixture) {
+		depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub"), Manual: true})
+		f.editPastIdenticalRevision(depot, 4, 0)
+		require.NoError(f.t, errors.Join(depot.getDatabase().SetRevsLimit(1), f.hub.getDatabase().SetRevsLimit(1)))
+		depot.edit("order", "crew")
+		depot.sync()
+		depot.stop()
+		f.tablet.sync()
+		f.hub.requireGenerations("order", 5)
+	})
+}
+
+func TestHubGetsTheFingerprintsOfAStateThatATabletHasCarried(t *testing.T) {
+	knownbug.ExpectFailure(t, 26, "hub holds generations [32 2]")
+	runResumeTest(t, func(f *resumeFixture) {
+		depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub"), Manual: true})
+		f.editPastIdenticalRevision(depot, 32, 0)
+		depot.SetOnline(false)
+		carrier := f.add("carrier", node.RoleTablet, node.Link{Upstreams: buildURLs("hub"), Manual: true})
+		var transfer []byte
+		require.NoError(f.t, depot.getHandle().View("order", func(d *store.Document) (err error) {
+			transfer, err = revtree.AppendTransfer(nil, d.State, nil, revtree.TransferOptions{})
+			return err
+		}))
+		results, err := carrier.getHandle().Merge(store.MergeBatch{Documents: []store.Incoming{{ID: "order", Transfer: transfer}}, FromUpstream: true, Origin: 1})
+		require.NoError(f.t, errors.Join(err, results[0].Err))
+		carrier.sync()
+		f.hub.requireDocumentCount(2)
+		depot.SetOnline(true)
+		depot.sync()
+		depot.stop()
+		f.tablet.sync()
+		f.hub.requireGenerations("order", 32)
 	})
 }

@@ -76,14 +76,14 @@ func (m *merger) markPrunedBySender() {
 }
 
 // lacksFingerprints reports whether the path of an added leaf starts above ids that this node has never seen.
-// A leaf without a path is usually an imported one, whose sender has not seen them either.
+// Unless revs_limit is 1, a leaf without a path is usually an imported one, whose sender has not seen them either.
 func (m *merger) lacksFingerprints() bool {
 	if !m.options.RequiresFingerprints || m.senderFingerprints != nil || m.options.WasPruned == nil {
 		return false
 	}
 	for index := range m.incoming {
 		b := &m.incoming[index]
-		if !b.isAdded() || b.ancestors.count == 0 || b.getPath().getRootGeneration() == 1 {
+		if !b.isAdded() || b.ancestors.count == 0 && m.options.getMaxAncestors() > 0 || b.getPath().getRootGeneration() == 1 {
 			continue
 		}
 		root := b.getPath().getRoot()
