@@ -20,3 +20,6 @@ A fixed interval of ten minutes failed the test whenever the depot's hub receive
 Forwarding the revision with the sender's grants was rejected: it needs a second upload path for attachments, and a hub that believes stated grants.
 
 The row is still `forbidden`, since nothing is readable yet. An upstream of an earlier release does not answer.
+
+**Left.** A handover to a new channel stays pending at a depot that may not read the document, because a stock device signs no attestation.
+`TestDepotForwardsARoamingStockDevicesHandover` is expected to fail.

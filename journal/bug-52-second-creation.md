@@ -43,4 +43,5 @@ A depot of 0.3.0 or earlier can join the two before the hub sees them. A leaf in
 ancestors on a path or in its fingerprints. That depot's own move after more than `revs_limit` offline edits is then overruled, which keeps the document from strangers.
 Only the scenario shows this case: with real 0.2.0 and 0.3.0 depots on a link, the hub kept its channels before the change too.
 
-**Left.** A 0.3.0 depot that gets the hub's document by a `_replicate` records the union as a move, and both crews keep the order. The scenario `creations_united_by_old_depot` is expected to fail.
+**Left.** A depot that gets the hub's document by a `_replicate`, and not through its link, unites the creations as a hub would. Both crews keep the order. No fix was tried.
+The scenarios `creations_united_by_depot` and `creations_united_by_old_depot` are expected to fail.

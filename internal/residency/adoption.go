@@ -60,7 +60,27 @@ func AdoptChannels(state *revtree.State, channels []string) bool {
 
 // WithholdUnconfirmedChannels follows Finish on a server. A new channel that isGranted refuses becomes unconfirmed.
 // Such a channel is not current until a mutation for which mayConfirm accepts it would make it so.
-func (s *snapshot) WithholdUnconfirmedChannels(state *revtree.State, isHub, isFromUpstream bool, isGranted, mayConfirm func(channel string) bool) {
+func (w *Write) WithholdUnconfirmedChannels(state *revtree.State, isHub bool, isGranted, mayConfirm func(channel string) bool) {
+	w.withholdChannels(state, isHub, isGranted, mayConfirm, func() []string { return w.currentChannels })
+}
+
+// WithholdUnconfirmedChannels is that of Write.
+func (m *Merge) WithholdUnconfirmedChannels(state *revtree.State, isHub bool, isGranted, mayConfirm func(channel string) bool) {
+	m.withholdChannels(state, isHub, isGranted, mayConfirm, func() []string {
+		// A depot that kept its own channels against its upstream would be overruled without end.
+		received := m.transfer.CurrentChannels()
+		if m.isUpstream {
+			return received
+		}
+		if confirmed := revtree.SubtractChannels(received, state.ListUnconfirmedChannels()); len(confirmed) > 0 && !m.keepsCurrentChannels {
+			return confirmed
+		}
+		return m.currentChannels
+	})
+}
+
+// withholdChannels calls selectFallback if every current channel is unconfirmed.
+func (s *snapshot) withholdChannels(state *revtree.State, isHub bool, isGranted, mayConfirm func(channel string) bool, selectFallback func() []string) {
 	if s.leafCount == 0 {
 		return
 	}
@@ -77,12 +97,8 @@ func (s *snapshot) WithholdUnconfirmedChannels(state *revtree.State, isHub, isFr
 	}
 	remaining := revtree.SubtractChannels(current, state.ListUnconfirmedChannels())
 	if len(remaining) == 0 && len(current) > 0 {
-		// Two nodes that each kept their own channels would overrule each other without end.
-		if remaining = s.currentChannels; isFromUpstream {
-			remaining = current
-		}
-		if isHub && state.LiveLeafCount() > 0 {
-			state.ConfirmChannels(remaining) // Their holders must be able to write.
+		if remaining = selectFallback(); isHub && state.LiveLeafCount() > 0 {
+			state.ConfirmChannels(remaining) // A substitute channel that stays current must permit writes.
 		}
 	}
 	if !slices.Equal(remaining, current) {

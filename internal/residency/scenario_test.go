@@ -223,6 +223,7 @@ func TestOpenScenarios(t *testing.T) {
 		failure   string
 	}{
 		{"old_deletion_after_edit", 144, "expect hub a delete-conflict: actual [a]"},
+		{"creations_united_by_depot", 52, "expect hub a conflict: actual [a,c conflict]"},
 		{"creations_united_by_old_depot", 52, "expect hub a conflict: actual [a,c conflict]"},
 		{"restatement_without_rank", 61, "expect hub d conflict: actual [b conflict]"},
 		{"old_server_joined_conflict", 63, "expect hub b conflict: actual [a,b conflict]"},

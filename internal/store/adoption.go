@@ -153,15 +153,14 @@ func (h *Handle) buildGrantCheck(c *change) func(channel string) bool {
 
 // A channelWithholder is a residency.Write or a residency.Merge.
 type channelWithholder interface {
-	WithholdUnconfirmedChannels(state *revtree.State, isHub, isFromUpstream bool, isGranted, mayConfirm func(channel string) bool)
+	WithholdUnconfirmedChannels(state *revtree.State, isHub bool, isGranted, mayConfirm func(channel string) bool)
 }
 
 // withholdUnconfirmedChannels follows the routing of c. batch is nil for a write.
 func (h *Handle) withholdUnconfirmedChannels(c *change, routing channelWithholder, batch *MergeBatch) {
 	if h.database.engine.store.options.Profile != ProfileTablet {
-		isFromUpstream := batch != nil && batch.FromUpstream
-		isRelayed := isFromUpstream || batch != nil && (batch.FromDepot || h.isDepot()) // The grants of h are then not the author's.
+		isRelayed := batch != nil && (batch.FromUpstream || batch.FromDepot || h.isDepot()) // The grants of h are then not the author's.
 		mayConfirm := func(channel string) bool { return !isRelayed && h.write.Contains([]byte(channel)) }
-		routing.WithholdUnconfirmedChannels(c.state, !h.database.isDownstream(), isFromUpstream, h.buildGrantCheck(c), mayConfirm)
+		routing.WithholdUnconfirmedChannels(c.state, !h.database.isDownstream(), h.buildGrantCheck(c), mayConfirm)
 	}
 }

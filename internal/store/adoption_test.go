@@ -294,3 +294,16 @@ func TestMigratedTombstoneOverrulesNoCreationThatADepotHasJoinedWithIt(t *testin
 	require.NoError(t, copyDocument(t, depot.Handle, server, "a", false).Err)
 	hub.requireCurrentChannels("a", "crew", "other")
 }
+
+func TestSecondHubPublishesNothingInAnUnconfirmedChannel(t *testing.T) {
+	first, second := newServerFixture(t, ProfileServer), newServerFixture(t, ProfileServer)
+	first.apply(newStockEdit(t, nil, "2-t", "1-a"))
+	require.NoError(t, copyDocument(t, first.Handle, second.Handle, "a", true).Err)
+	require.NoError(t, uploadEdit(t, first.db.WithAccess(buildAccess("crew")), newStockEdit(t, []string{"secret"}, "2-b", "1-a"), false))
+	for range 2 {
+		require.NoError(t, copyDocument(t, first.Handle, second.Handle, "a", true).Err)
+		require.NoError(t, copyDocument(t, second.Handle, first.Handle, "a", true).Err)
+		first.requireCurrentChannels("a", "crew")
+		second.requireCurrentChannels("a", "crew")
+	}
+}

@@ -20,6 +20,8 @@ type Handle struct {
 	readsHidden, omitsChannels bool
 	// addsUnconfirmedChannels is set by withUnconfirmedChannels.
 	addsUnconfirmedChannels bool
+	// appliesPendingRevision is set by applyPendingRevision.
+	appliesPendingRevision bool
 	// hasEarlierReleaseSender is set by WithEarlierReleaseSender.
 	hasEarlierReleaseSender bool
 	// current is the Handle with the credential's present grants, if those of this one are former ones.

@@ -244,6 +244,7 @@ func (d *Database) applyPendingRevision(content []byte, startSequence uint64, fe
 		return true, nil
 	}
 	h := d.WithAccess(pending.Access).WithFormerAccess(func() ([]Access, error) { return pending.FormerAccess, nil })
+	h.appliesPendingRevision = true
 	results, err := h.applyEdits([]Edit{pending.Edit}, startSequence, new(durabilityPoint))
 	if err == nil && fetch != nil && errors.Is(results[0].Err, ErrForbidden) {
 		if h, err = h.withFetchedHistory(&pending, fetch); h != nil {

@@ -44,7 +44,7 @@ func (h *Handle) applyRoutedEdit(t *transaction, c *change, edit *Edit, startSeq
 	if err := h.checkImportedRouting(c, edit); err != nil {
 		return revtree.RevisionID{}, err
 	}
-	if err := t.checkForwardedEdit(c, edit); err != nil {
+	if err := cmp.Or(t.checkForwardedEdit(c, edit), h.checkForwardedRevision(c, edit)); err != nil {
 		return revtree.RevisionID{}, err
 	}
 	write, wasHidden, previousDigest := h.beginWrite(c, edit), c.isHidden, c.state.Digest()
@@ -83,6 +83,17 @@ func (t *transaction) checkForwardedEdit(c *change, edit *Edit) error {
 		return nil
 	}
 	if added := revtree.SubtractChannels(edit.Channels, c.state.ChannelHistory()); len(added) > 0 {
+		return fmt.Errorf("%w: this node only forwards document %q, so it cannot add the channel %q", ErrForbidden, c.id, added[0])
+	}
+	return nil
+}
+
+// checkForwardedRevision is checkForwardedEdit for a pending revision, which stays pending.
+func (h *Handle) checkForwardedRevision(c *change, edit *Edit) error {
+	if !h.appliesPendingRevision || len(c.previous.Channels) == 0 || h.database.subscription.Load().MeetsHistory(c.previous.Channels) {
+		return nil
+	}
+	if added := revtree.SubtractChannels(edit.Channels, h.findAttestedHistory(c).channels.GetHistory()); len(added) > 0 {
 		return fmt.Errorf("%w: this node only forwards document %q, so it cannot add the channel %q", ErrForbidden, c.id, added[0])
 	}
 	return nil
