@@ -15,17 +15,16 @@
 
 **Cost.** A server that answers 500 to everything but the checkpoints yields failures, which the next call retries, instead of an error.
 
-**CouchDB's replicator.** If a document was reassigned between the feed and the fetch, it got "missing" and ended with `missing_doc`.
+**Open: CouchDB's replicator.** If a document is reassigned between the feed and the fetch, it gets "missing" and ends with `missing_doc`. The next call goes on.
 
 | Answer to `open_revs` | Outcome |
 |---|---|
 | No part at all | Tried: CouchDB 3.3.1 repeats the request with a growing delay |
 | The last readable leaf | Needs superseded bodies, and serves a former reader |
 | An empty body under the listed id | A second content for that revision |
-| **The local document `_local/coppice-skipped`** | The replicator stores it and goes on. No listing or feed shows it |
+| A local document in its place | Tried and undone: the replicator goes on, but so skips for good what a lagging server lacks (bug 227) |
 
-Only that replicator gets it, by its `User-Agent`, and alike for an absent and a foreign document. The feed lists the document again if it returns.
-Tests: `TestCouchDBReplicatorCanSkipAReassignedDocument`, `TestCouchDBReplicatorSkipsADocumentThatIsReassignedMeanwhile`. Cost: the target keeps that one local document.
+`TestListedRevisionIsServedAfterAReassignment` is expected to fail.
 
 **Counted twice.** The tester of the APIs saw a failing document twice in `doc_write_failures` after an edit, since the retry and the feed both listed it.
 A revision now counts once: `TestPushCountsAnEditedFailingDocumentOnce`.

@@ -179,10 +179,6 @@ func (h *documentReader) getOpenRevisions(options readOptions, latest bool) erro
 	if err != nil && (all || !errors.Is(err, store.ErrNotFound)) {
 		return err
 	}
-	if parts, isMultipart := encoder.(*multipartRevisionsEncoder); isMultipart && err != nil && strings.HasPrefix(h.request.UserAgent(), couchDBReplicatorAgent) {
-		parts.appendSkipMarker()
-		missing = nil
-	}
 	if err := h.flushAndContinue(); err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/node/adhoc"
 	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -70,20 +71,28 @@ func TestContinuousReplicationIsNotReplacedByAnotherCredential(t *testing.T) {
 }
 
 // CouchDB's replicator ends the whole replication at a missing revision.
-func TestCouchDBReplicatorCanSkipAReassignedDocument(t *testing.T) {
+func TestListedRevisionIsServedAfterAReassignment(t *testing.T) {
+	knownbug.ExpectFailure(t, 77, "the listed revision is missing")
 	s := startTestServer(t)
 	crew, revision := s.withChannels("crew", "x"), s.put("/db/order", `{"channels":["x"]}`)
 	crew.get("/db/_changes").check("results.*.changes.*.rev", revision)
 	s.put("/db/order?rev="+revision, `{"channels":["y"]}`)
-	readRevision := func(id, userAgent string) string {
-		return crew.get("/db/"+id+`?latest=true&open_revs=["`+revision+`"]`, "Accept", "multipart/mixed", "User-Agent", userAgent).body
+	if body := crew.get(`/db/order?latest=true&open_revs=["`+revision+`"]`, "Accept", "application/json").body; strings.Contains(body, `"missing"`) {
+		t.Errorf("the listed revision is missing: %s", body)
 	}
-	for _, id := range []string{"order", "absent"} {
-		if body := readRevision(id, "CouchDB-Replicator/3.3.1"); strings.Contains(body, `"missing"`) || !strings.Contains(body, `"_id":"_local/`) {
-			t.Errorf("the replicator gets %s for %s, expected only a local document", body, id)
-		}
-		if body := readRevision(id, "curl"); !strings.Contains(body, `"missing"`) {
-			t.Errorf("another client gets %s for %s, expected a missing revision", body, id)
+}
+
+// After any answer but "missing", CouchDB's replicator checkpoints past a revision that another server's feed has listed.
+func TestLaggingServerReportsARevisionAsMissing(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t)
+	crew := s.withChannels("crew", "x")
+	// This server has not received the order's return to x.
+	s.put("/db/returned?rev="+s.put("/db/returned", `{"channels":["x"]}`), `{"channels":["y"]}`)
+	for _, id := range []string{"absent", "returned"} {
+		body := crew.get("/db/"+id+`?latest=true&open_revs=["3-c"]`, "Accept", "multipart/mixed", "User-Agent", "CouchDB-Replicator/3.3.1").body
+		if !strings.Contains(body, `{"missing":"3-c"}`) {
+			t.Errorf("the replicator gets %s for %s, expected a missing revision", body, id)
 		}
 	}
 }
