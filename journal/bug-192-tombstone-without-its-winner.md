@@ -11,7 +11,7 @@
 | Coppice refuses the winner for a limit, invalid `channels`, a stub, or a creation outside the grants | Only a pending winner held its tombstone back | The tombstone gets the winner's error. The replicator offers it again with the corrected winner |
 
 **A failed attempt.** At first any refused live revision held back every tombstone, so one invalid loser blocked all resolutions. The tester of that fix found it.
-A tombstone is now withheld only if no live leaf would remain.
+A tombstone is now withheld only if no live leaf would remain in the current channels (bug 228).
 
 **Tests.** `TestInvalidLoserHoldsBackNoTombstone`, `TestInvalidLoserHoldsBackOnlyTheDeletionOfTheLastLeaf`,
 `TestPushWithholdsTheTombstoneOfAForbiddenWinner`, `TestPullWithholdsTheTombstoneOfAForbiddenWinner`, `TestSelectorCopiesNoTombstoneWithoutItsWinner`,

@@ -181,3 +181,20 @@ func TestInvalidLoserHoldsBackOnlyTheDeletionOfTheLastLeaf(t *testing.T) {
 		s.get("/db/"+id).check("_rev", "2-b")
 	}
 }
+
+func TestStaleLeafDoesNotReleaseTheTombstoneOfAnInvalidWinner(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t)
+	s.putPath("order", `"channels":["x"],`, "a")
+	s.putPath("order", `"channels":["y"],`, "m", "a")
+	s.putPath("order", `"channels":["x"],`, "c", "b", "a")
+	crew := s.withChannels("crew", "y")
+	sendResolution := func(winner string) testResponse {
+		return crew.expect(201, "POST", "/db/_bulk_docs", `{"new_edits":false,"docs":[{"_id":"order",`+winner+`},
+			{"_id":"order","_rev":"3-t","_deleted":true,"_revisions":{"start":3,"ids":["t","m","a"]}}]}`)
+	}
+	sendResolution(`"_rev":"4-d","_revisions":{"start":4,"ids":["d","c"]},"channels":"y"`).check("*.rev", "4-d 3-t")
+	sendResolution(`"_rev":"5-e","_revisions":{"start":5,"ids":["e","d","c"]},"channels":["y"]`).check("*.error", "")
+	crew.get("/db/order").check("_rev", "5-e")
+	s.get("/db/_conflicts").check("rows.*.id", "")
+}

@@ -40,11 +40,20 @@ func (f FailedWinners) CheckTombstone(edit *Edit) error {
 	return nil
 }
 
-// checkLastLeaf refuses a tombstone that would leave state no live leaf, although its sender has one that was refused.
+// checkLastLeaf refuses a tombstone that would leave state no live leaf within its current channels, although its
+// sender has one that was refused. Beside leaves of former channels alone, the tombstone would open a delete conflict.
 func (f FailedWinners) checkLastLeaf(state *revtree.State, edit *Edit) error {
 	cause := cmp.Or(edit.LastLeafError, f.CheckTombstone(edit))
-	if cause == nil || slices.ContainsFunc(state.Leaves(), func(leaf *revtree.Leaf) bool { return !leaf.Deleted && !slices.Contains(edit.Path, leaf.ID) }) {
+	if cause == nil {
 		return nil
+	}
+	if state.LiveLeafCount() > 0 {
+		currentChannels := state.CurrentChannels()
+		for _, leaf := range state.Leaves() {
+			if !leaf.Deleted && !slices.Contains(edit.Path, leaf.ID) && len(revtree.SubtractChannels(leaf.Channels, currentChannels)) == 0 {
+				return nil
+			}
+		}
 	}
 	return fmt.Errorf("%w: %w", errTombstoneWithheld, cause)
 }

@@ -95,7 +95,7 @@ type Edit struct {
 	Path []revtree.RevisionID
 	// Routing is that of an exported leaf. It counts only with Path, and only from an administrator or a hub.
 	Routing *revtree.Routing
-	// LastLeafError, if set, refuses a replicated tombstone that would leave no live leaf; see FailedWinners.
+	// LastLeafError, if set, refuses a replicated tombstone that would leave no live leaf in the current channels; see FailedWinners.
 	LastLeafError error `json:"-"`
 	// OverridesTombstone tells Resolve whether the author has seen a tombstone. Nil overrides all.
 	OverridesTombstone func(revtree.RevisionID) bool
