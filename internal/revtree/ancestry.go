@@ -126,3 +126,11 @@ func (a *Ancestry) HasSeenRivals(s *State, id RevisionID) bool {
 	}
 	return !slices.ContainsFunc(s.branches, func(b *branch) bool { return b.Deleted && !isLeaf(b.ID) && !a.hasFingerprint(b.ID) })
 }
+
+// LacksTombstone reports whether s has a tombstone that the export of a has not seen. It is false if a is nil or malformed.
+func (a *Ancestry) LacksTombstone(s *State) bool {
+	entries, err := a.DecodeWriterEntries()
+	return a != nil && err == nil && slices.ContainsFunc(s.branches, func(b *branch) bool {
+		return b.Deleted && !slices.Contains(a.Leaves, b.ID) && !a.hasFingerprint(b.ID) && !entries.CoversAny(b.Dots)
+	})
+}

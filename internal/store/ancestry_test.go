@@ -194,3 +194,19 @@ func TestImportedDeletionOfALaterEditConflictsWithTheTargetsOwn(t *testing.T) {
 	target.importEdits(source.exportEdits("order"))
 	target.requireDeleteConflict("order", false)
 }
+
+func TestImportedRecreationConflictsWithTheTargetsDeletion(t *testing.T) {
+	source, target := newFixture(t), newFixture(t)
+	source.put("order", "first", "crew")
+	target.importEdits(source.exportEdits("order"))
+	target.deleteWinner("order")
+	source.put("order", "second", "crew")
+	source.deleteWinner("order")
+	recreated := source.put("order", "recreated", "crew")
+	target.importEdits(source.exportEdits("order"))
+	target.requireDeleteConflict("order", true)
+	_, err := target.Resolve("order", []revtree.RevisionID{recreated}, newEdit("order", recreated, "resolved", "crew"))
+	require.NoError(t, err)
+	target.importEdits(source.exportEdits("order"))
+	target.requireDeleteConflict("order", false)
+}
