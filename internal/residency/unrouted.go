@@ -25,12 +25,13 @@ func (s *snapshot) routeByLatestFork(state *revtree.State) {
 	if deletion.Number == 0 {
 		return
 	}
-	// Only this node's own rank counts, because the other rules may have overruled a sender that had applied this one.
+	mergedRank := deletion.ForkRank // Its leaf may have been deleted since.
+	// An equal rank counts only if it is this node's own, because the other rules may have overruled a sender that had applied this one.
 	if deletion.ForkRank = s.unrouted.ForkRank; deletion.Number != s.unrouted.Number {
 		deletion.ForkRank = 0
 	}
 	fork, current := state.FindLatestFork(), state.CurrentChannels()
-	if fork.Rank <= deletion.ForkRank {
+	if fork.Rank <= deletion.ForkRank || fork.Rank < mergedRank {
 		return
 	}
 	isFormer := !fork.IsUnseen && containsAll(revtree.SubtractChannels(s.history, current), fork.Channels)

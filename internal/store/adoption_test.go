@@ -307,3 +307,15 @@ func TestSecondHubPublishesNothingInAnUnconfirmedChannel(t *testing.T) {
 		second.requireCurrentChannels("a", "crew")
 	}
 }
+
+func TestSecondHubKeepsAMigratedDocumentWithTheCrewThatDeletedItsLaterFork(t *testing.T) {
+	first, second := newServerFixture(t, ProfileServer), newServerFixture(t, ProfileServer)
+	first.apply(newStockEdit(t, nil, "3-t", "2-b", "1-a"))
+	require.NoError(t, copyDocument(t, first.Handle, second.Handle, "a", true).Err)
+	last := first.db.WithAccess(buildAccess("last"))
+	require.NoError(t, uploadEdit(t, first.db.WithAccess(buildAccess("former")), newStockEdit(t, []string{"former"}, "2-f", "1-a"), false))
+	require.NoError(t, uploadEdit(t, last, newStockEdit(t, []string{"last"}, "3-l", "2-b", "1-a"), false))
+	require.NoError(t, uploadEdit(t, last, newStockEdit(t, nil, "4-l", "3-l"), false))
+	require.NoError(t, copyDocument(t, first.Handle, second.Handle, "a", true).Err)
+	second.requireCurrentChannels("a", "last")
+}
