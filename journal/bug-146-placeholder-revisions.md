@@ -19,7 +19,7 @@ For it, every node requires the bytes as content of that document. A marked refe
 
 **The simulation** no longer knows revisions that no client wrote. Content may be missing at the end only after a server's disk was lost or damaged, or after 30 days, and only if no node has it for that document.
 A lost tablet, a full disk or a short jump of the clock excused it before. The budget check exempts the files of such a document, as the report does.
-During the run, content may be missing without those faults only while another node has it or is down ([bug 226](bug-226-alarm-for-unreachable-content.md)).
+The same faults must explain every missing content and its alarm during the run, which fails in the seeds that meet [bug 226](bug-226-alarm-for-unreachable-content.md).
 A read is excused only for the attachment that is missing, and a retained file counts as a holder.
 
 **Cost.** While content is missing, ordinary nodes of earlier releases and stock peers do not get that document, `export` fails, and the document is neither dropped nor evicted.

@@ -76,8 +76,8 @@ func (p *process) checkAttachments(handle *store.Handle, d *document, o *observa
 			content, readErr := readAttachment(handle, d.ID, attachment.SHA256)
 			// checkMissingContent judges ErrContentMissing once every holder is connected.
 			isMissing := errors.Is(readErr, store.ErrContentMissing)
-			if isMissing {
-				p.checkContentSurvives(d, leaf, attachment)
+			if isMissing && !p.fleet.mayHaveLostContent() {
+				p.reportFailure("%s: attachment %s of leaf %v is missing, although no fault has destroyed content", d.ID, attachment.Name, leaf)
 			}
 			if isMissing || errors.Is(readErr, store.ErrNotDownloaded) && p.wasOnDemand.Load() {
 				continue

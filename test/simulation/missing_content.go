@@ -9,10 +9,9 @@ import (
 
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/store"
-	"github.com/portmere/coppice/test/simulation/model"
 )
 
-// mayHaveLostContent reports whether a server has lost data or ended a retention. Nothing else destroys content.
+// mayHaveLostContent reports whether a server has lost data or ended a retention. Nothing else explains missing content.
 func (f *fleet) mayHaveLostContent() (mayHaveLost bool) {
 	f.withLock(func() {
 		mayHaveLost = time.Since(f.startTime) >= store.AttachmentRetention ||
@@ -29,40 +28,27 @@ func (p *process) checkMissingContent(handle *store.Handle) error {
 		f.countEvent("missing content")
 		if !f.mayHaveLostContent() {
 			return fmt.Errorf("%s, although no fault has destroyed content", store.DescribeMissingContent(request))
-		} else if holders, _ := f.listContentHolders(request.ID, request.Attachment.SHA256); len(holders) > 0 {
+		} else if holders := f.listContentHolders(request.ID, request.Attachment.SHA256); len(holders) > 0 {
 			return fmt.Errorf("%s, although %v have it", store.DescribeMissingContent(request), holders)
 		}
 	}
 	return err
 }
 
-// checkContentSurvives follows ErrContentMissing during a run. Unless a fault has destroyed content, the holder must merely have been
-// out of reach: a node has the content, or cannot be inspected. checkMissingContent then requires that it arrives.
-func (p *process) checkContentSurvives(d *document, leaf *model.Revision, attachment model.Attachment) {
-	f := p.fleet
-	if f.mayHaveLostContent() {
-		return
-	}
-	if holders, inspectedCount := f.listContentHolders(d.ID, attachment.SHA256); !f.configuration.HasOnDemandLinks || len(holders) == 0 && inspectedCount == len(f.replicas) {
-		p.reportFailure("%s: attachment %s of leaf %v is missing, although no fault has destroyed content", d.ID, attachment.Name, leaf)
-	}
-}
-
 // listContentHolders returns the running nodes that can read the content as an attachment of id, which may be hidden, or that retain it for id.
-func (f *fleet) listContentHolders(id string, sha [32]byte) (names []string, inspectedCount int) {
+func (f *fleet) listContentHolders(id string, sha [32]byte) (names []string) {
 	for _, p := range f.listProcesses() {
 		if !p.beginTask() {
 			continue
 		}
 		if handle := p.getReadyHandle(); handle != nil {
-			inspectedCount++
 			if _, err := readAttachment(handle.WithHidden(), id, sha); err == nil || isRetained(handle, id, sha) {
 				names = append(names, p.name)
 			}
 		}
 		p.tasks.Done()
 	}
-	return names, inspectedCount
+	return names
 }
 
 // isRetained reports whether the database of handle retains an intact file for id.

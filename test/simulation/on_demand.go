@@ -106,8 +106,8 @@ func (p *process) fetchAttachments(d *document) error {
 				p.fleet.countEvent("download on demand")
 			}
 			reader, err := handle.FetchAttachment(p.lifetime, d.ID, attachment.SHA256)
-			if errors.Is(err, store.ErrContentMissing) {
-				p.checkContentSurvives(d, leaf, attachment)
+			if errors.Is(err, store.ErrContentMissing) && !p.fleet.mayHaveLostContent() {
+				p.reportFailure("%s: attachment %s of leaf %v is missing, although no fault has destroyed content", d.ID, attachment.Name, leaf)
 			}
 			if errors.Is(err, store.ErrContentMissing) && slices.Contains(p.fleet.listMissingOnHub(d.ID), attachment.SHA256) {
 				continue // checkMissingContent judges the hub.

@@ -379,7 +379,7 @@ func (p *process) shutDown() {
 
 // checkAlarms fails on any alarm or corruption, unless a file was damaged: a parked compaction raises an alarm too.
 func (p *process) checkAlarms(statistics store.Statistics, damage *store.Damage) {
-	if p.fleet.configuration.HasOnDemandLinks {
+	if p.fleet.mayHaveLostContent() {
 		damage = omitMissingContentEvents(damage)
 	}
 	if p.hasExpiredState.Load() {
