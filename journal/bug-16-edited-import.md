@@ -10,8 +10,17 @@
 
 **Cost.** One or two more passes over the input, and temporary space for a stream. A script that imports a listing with `_rev` into a new database needs `--unedited`.
 
-**Open.** The output of `couchbackup` and `pouchdb-dump` still counts as unedited, with a warning: `TestEditedBackupOfAnotherToolIsRefusedOrKept`. An edit of it looks like any revision of a stock peer, so refusing it means refusing every such backup, whose import without a flag the manual of 0.3.0 shows and an earlier regression script requires. Removing `Summary.IsBackup` makes that choice.
+**Backups of other tools.** The manual of 0.3.0 imports the output of `couchbackup` and `pouchdb-dump` without a flag, so an unedited one must not be refused.
+`import` now also computes CouchDB's and PouchDB's revision hashes. So `--edited` gives no new revision to a line that verifies, and a backup that verifies gets no warning.
+For the other lines it searches for the original content: without an added member, with the other deleted flag, or with a value that the member has in another line.
+If one hashes to the `_rev`, the edit is proven, and the whole file needs a flag. Tests: `TestBackupWithAProvenEditIsRefused`, `TestEditDetectorReportsOnlyProvenEdits`,
+and `TestImportVerifiesTheRevisionsOfCouchDB` against CouchDB itself. Cost: up to five MD5 hashes for each stock revision, and a search through at most 32 MiB of candidates, from the first 8 MiB of unverified lines.
 
-A fix without a flag was sought again, on paper. Computing CouchDB's and PouchDB's hashes verifies many ids, but not random ones, nor those that cover a gzip-encoded attachment.
-A file in which every line was edited then still equals an unedited backup with such ids. Storing each as a child gives every unedited one a false conflict.
-So the choice is between the refusal and the loss, and the programs of 0.3.0 were kept working.
+| Rejected on paper | Why |
+|---|---|
+| Refuse at any mismatch, or at one beside lines that verify | Unedited backups have such lines: random ids, ids from `new_edits=false` as in `TestImportOfCouchbackupPreservesLeaves`, gzip-encoded attachments, and `2.0`, which a JavaScript tool writes as `2` |
+| Keep both contents when they meet | A merge already does that while the revision is a leaf. The loss needs an origin that has extended it, and so has no content to compare |
+
+**Open.** An edit whose original the search does not find, such as new free text or a removed member, still counts as unedited, with a warning:
+`TestEditedBackupOfAnotherToolIsRefusedOrKept` is expected to fail. No complete fix exists. Writing the edited line to an empty CouchDB with `new_edits=false`
+yields a database whose unedited backup is the same file, so a rule either refuses that backup or loses the edit.

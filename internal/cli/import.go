@@ -40,7 +40,7 @@ with _revisions is merged as a replicated revision. One without _id gets a gener
 
 Replication discards new content under a revision id that it has superseded. So if a document of
 another tool's export cannot be verified against its _rev, you must pass --edited or --unedited.
-The output of couchbackup and pouchdb-dump counts as unedited by default.
+The output of couchbackup and pouchdb-dump needs neither, unless a _rev proves an edit.
 
 A file is validated first, so invalid input changes nothing. A stream is written up to invalid
 input; without --unedited, it is first copied to the temporary directory.

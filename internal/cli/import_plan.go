@@ -67,15 +67,24 @@ func (w *importWriter) planRevisions(ctx context.Context, export *io.SectionRead
 	seed, summary := maphash.MakeSeed(), dump.Summary{}
 	isRepeated, isSuspect := map[uint64]bool{}, map[uint64]bool{}
 	isTakenAsUnedited := func() bool { return w.isUnedited || summary.IsBackup && !w.mayBeEdited }
+	var detector dump.EditDetector
 	err := visitValidRecords(ctx, export, &summary, func(record dump.Record) error {
 		hash := maphash.String(seed, record.ID)
 		_, isSeen := isRepeated[hash]
 		isRepeated[hash] = isSeen
-		if verdict := dump.VerifyContent(record); verdict == dump.Edited || verdict == dump.Unverified && !isTakenAsUnedited() {
+		verdict := dump.VerifyContent(record)
+		if isTakenAsUnedited() && !w.isUnedited {
+			detector.AddRecord(record, verdict)
+		}
+		if verdict == dump.Edited || verdict == dump.Unverified && !isTakenAsUnedited() {
 			isSuspect[hash] = true
 		}
 		return nil
 	})
+	if id, line, isFound := detector.FindEdit(); isFound {
+		return nil, newExitError(exitUsage, "line %d: document %.200q was edited after the backup, because its _rev is the hash of another content. "+
+			"Pass --edited, which gives a new revision to each document that cannot be verified, or --unedited to keep their _rev", line, id)
+	}
 	minGenerations := map[revisionKey]uint64{}
 	if err != nil || len(isSuspect) == 0 {
 		return minGenerations, err

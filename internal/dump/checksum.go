@@ -2,8 +2,6 @@ package dump
 
 import (
 	"bytes"
-	"crypto/sha256"
-	"slices"
 	"strings"
 
 	"github.com/go-json-experiment/json"
@@ -21,7 +19,7 @@ const checksumPrefix = "checksum-"
 type Verdict int
 
 // The verdicts. A record is unverified if it has no checksum, and either lacks its parent or has an id that
-// Coppice would not compute. An edit then looks like a revision of a stock peer.
+// is no known hash of its content. An edit then looks like a revision with a random id.
 const (
 	Unedited Verdict = iota
 	Edited
@@ -30,12 +28,7 @@ const (
 
 // computeChild returns the id that the content of parsed has as a new edit of parent.
 func computeChild(parent revtree.RevisionID, parsed *document.Parsed) revtree.RevisionID {
-	attachments := make([]revtree.Attachment, len(parsed.Attachments))
-	for index, input := range parsed.Attachments {
-		attachments[index] = revtree.Attachment{Name: input.Name, ContentType: input.ContentType, SHA256: sha256.Sum256(input.Data)}
-	}
-	slices.SortFunc(attachments, func(a, b revtree.Attachment) int { return strings.Compare(a.Name, b.Name) })
-	return document.ComputeRevisionID(parent, parsed.Deleted, parsed.Body, attachments)
+	return document.ComputeRevisionID(parent, parsed.Deleted, parsed.Body, hashAttachments(parsed.Attachments))
 }
 
 // AppendWithChecksum appends text, a document as a node renders it, with its checksum after _rev.
@@ -61,14 +54,10 @@ func VerifyContent(record Record) Verdict {
 		return Unverified
 	}
 	parsed, _ := document.ParseValue(record.Text) // Read has validated it
-	var parent revtree.RevisionID
-	if len(parsed.Path) > 1 {
-		parent = parsed.Path[1]
-	}
 	switch {
 	case hasChecksum && checksum != computeChild(parsed.Revision, &parsed).Hash():
 		return Edited
-	case hasChecksum || computeChild(parent, &parsed) == parsed.Revision:
+	case hasChecksum || newRevisionVerifier(&parsed).matchesContent(parsed.Body, parsed.Deleted):
 		return Unedited
 	}
 	return Unverified

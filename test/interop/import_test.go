@@ -41,6 +41,23 @@ func TestImportOfCouchbackupPreservesLeaves(t *testing.T) {
 	})
 }
 
+// With --edited, a line whose hash import cannot compute gets a new revision.
+func TestImportVerifiesTheRevisionsOfCouchDB(t *testing.T) {
+	t.Parallel()
+	source := couchDB.createDatabase(t)
+	source.writeDocuments(t, true, generateWorkOrders(t, 0, 50)...)
+	for range 2 {
+		source.putDocument(t, "values", object{
+			"text": "line\nbreak \u2028 \x00 é🔧", "bytes": []int{0, 255}, "nested": object{"": []any{nil, true, false, object{}, []any{}}},
+			"numbers": []any{0, -1, 256, 0.1, 1e21, 1 << 31, -1 << 31, -1 << 40},
+		})
+	}
+	source.putDocument(t, "deleted", object{"_deleted": true})
+	source.putDocument(t, "photos", object{"_attachments": object{"z": newAttachment("image/png", []byte("z")), "a": newAttachment("image/png", []byte("a"))}})
+	export := runProgram(t, nil, "node_modules/.bin/couchbackup", "--url", source.url, "--db", source.name, "--attachments", "--log", t.TempDir()+"/log")
+	require.NoError(t, compareDatabases(t.Context(), source, importIntoCoppice(t, export, "--edited"), 53))
+}
+
 // These exports hold only winners, so a replication must add the rest and nothing else.
 func TestImportOfWinnersCausesNoConflict(t *testing.T) {
 	t.Parallel()
