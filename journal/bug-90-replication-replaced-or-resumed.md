@@ -16,5 +16,10 @@ A cancellation on a clone of the volume would suspend the original at its next s
 
 **Cost.** A cancellation waits up to 3 s for each remote endpoint, and leaves a local document there. One more request at each start, and every 5 minutes.
 
-**Left.** No evidence exists if the server was unreachable or refused the write, or if 0.3.0 stored the request: `TestBlockRestoreKeepsACancellationThatTheTargetMissed` is expected to fail.
-Two local databases return to the snapshot together.
+**An unreachable server, and requests of 0.3.0.** The write that deletes a request now also stores its markers, which the node retries for 30 days, across restarts.
+A request without a nonce derives one from its id and the directory's, which every snapshot shares. Tests: `TestCancellationReachesATargetThatWasDown`,
+`TestPendingCancellationSurvivesARestart`, `TestBlockRestoreKeepsTheCancellationOfARequestWithoutANonce`. Cost: the credential stays stored until then, with a request every 5 minutes.
+
+**Left.** If the server refuses the marker, or the snapshot returns before it is reachable again, nothing outside the lost disk has changed. Neither has it if both databases are local.
+The node then has the inputs of a plain restart, so no fix is possible while replications resume after one.
+`TestBlockRestoreKeepsACancellationThatTheTargetMissed` and `TestBlockRestoreKeepsACancellationBetweenLocalDatabases` are expected to fail.

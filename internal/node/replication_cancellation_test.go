@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -42,44 +43,114 @@ func (s *localDocumentServer) RoundTrip(request *http.Request) (*http.Response, 
 	return response.Result(), nil
 }
 
+// cancellationFixture has a node that runs a continuous replication. A clone of disk is a volume snapshot.
+type cancellationFixture struct {
+	t         *testing.T
+	transport http.Transport
+	target    localDocumentServer
+	disk      *vfs.MemFS
+	original  *node.Node
+	request   adhoc.Request
+}
+
+func runCancellationTest(t *testing.T, urlPrefix string, test func(*cancellationFixture)) {
+	bubbletest.Run(t, func(t *testing.T) {
+		f := &cancellationFixture{t: t, disk: vfs.NewCrashableMem()}
+		f.transport.RegisterProtocol("http", &f.target)
+		f.original = f.openNode(f.disk)
+		for _, name := range []string{"source", "orders"} {
+			_, err := f.original.Store().OpenOrCreateDatabase(name)
+			require.NoError(t, err)
+		}
+		// A relay probes its servers first, so it opens no WebSocket, which would bypass transport.
+		f.request = adhoc.Request{Source: adhoc.Endpoint{URL: urlPrefix + "source"}, Target: adhoc.Endpoint{URL: urlPrefix + "orders"}, Continuous: true}
+		_, err := f.original.Replications().Run(t.Context(), f.request)
+		require.NoError(t, err)
+		test(f)
+	})
+}
+
+func (f *cancellationFixture) openNode(disk vfs.FS) *node.Node {
+	n, err := node.Open(node.Options{Store: store.Options{Directory: "data", FS: disk}, Transport: &f.transport})
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { require.NoError(f.t, n.Close()) })
+	return n
+}
+
+// cancelOnACopy returns the disk of the stopped copy.
+func (f *cancellationFixture) cancelOnACopy(isTargetDown bool) vfs.FS {
+	disk := f.disk.CrashClone(vfs.CrashCloneCfg{})
+	f.target.isDown.Store(isTargetDown)
+	n := f.openNode(disk)
+	require.NoError(f.t, n.Replications().Cancel(f.request.ID()))
+	require.NoError(f.t, n.Close())
+	f.target.isDown.Store(false)
+	return disk
+}
+
+func (f *cancellationFixture) requireSuspendedAfterRestart(expected bool) {
+	f.t.Helper()
+	restarted := f.openNode(f.disk.CrashClone(vfs.CrashCloneCfg{}))
+	time.Sleep(time.Second / 2)
+	if cause := restarted.Tasks()[0].Error; strings.Contains(cause, "suspended") != expected {
+		f.t.Fatalf("the error of the task is %q, expected a suspension: %t", cause, expected)
+	}
+}
+
+const localDocumentServerURL = "http://127.0.0.1/"
+
 func TestCancellationOnACloneDoesNotSuspendTheRunningOriginal(t *testing.T) {
-	checkCancellationOnACopy(t, false)
+	runCancellationTest(t, localDocumentServerURL, func(f *cancellationFixture) {
+		f.cancelOnACopy(false)
+		f.requireSuspendedAfterRestart(true)
+		time.Sleep(6 * time.Minute)
+		f.requireSuspendedAfterRestart(false)
+	})
+}
+
+func TestCancellationReachesATargetThatWasDown(t *testing.T) {
+	runCancellationTest(t, localDocumentServerURL, func(f *cancellationFixture) {
+		f.disk = f.disk.CrashClone(vfs.CrashCloneCfg{})
+		f.target.isDown.Store(true)
+		require.NoError(f.t, f.original.Replications().Cancel(f.request.ID()))
+		time.Sleep(time.Minute)
+		f.target.isDown.Store(false)
+		time.Sleep(time.Minute)
+		f.requireSuspendedAfterRestart(true)
+	})
+}
+
+func TestPendingCancellationSurvivesARestart(t *testing.T) {
+	runCancellationTest(t, localDocumentServerURL, func(f *cancellationFixture) {
+		f.openNode(f.cancelOnACopy(true))
+		time.Sleep(2 * time.Second)
+		f.requireSuspendedAfterRestart(true)
+	})
+}
+
+func TestBlockRestoreKeepsTheCancellationOfARequestWithoutANonce(t *testing.T) {
+	runCancellationTest(t, localDocumentServerURL, func(f *cancellationFixture) {
+		database, err := f.original.Store().Database("_replications")
+		require.NoError(f.t, err)
+		stored := fmt.Appendf(nil, `{"source":{"url":%q},"target":{"url":%q},"continuous":true}`, f.request.Source.URL, f.request.Target.URL)
+		require.NoError(f.t, database.PutMetadata(store.MetadataEntry{Key: "replication/" + f.request.ID(), Value: stored}))
+		f.cancelOnACopy(false)
+		f.requireSuspendedAfterRestart(true)
+	})
 }
 
 func TestBlockRestoreKeepsACancellationThatTheTargetMissed(t *testing.T) {
 	knownbug.ExpectFailure(t, 90, "expected a suspension: true")
-	checkCancellationOnACopy(t, true)
+	runCancellationTest(t, localDocumentServerURL, func(f *cancellationFixture) {
+		f.cancelOnACopy(true)
+		f.requireSuspendedAfterRestart(true)
+	})
 }
 
-func checkCancellationOnACopy(t *testing.T, isTargetDown bool) {
-	bubbletest.Run(t, func(t *testing.T) {
-		transport, target := new(http.Transport), new(localDocumentServer)
-		transport.RegisterProtocol("http", target)
-		openNode := func(disk vfs.FS) *node.Node {
-			n, err := node.Open(node.Options{Store: store.Options{Directory: "data", FS: disk}, Transport: transport})
-			require.NoError(t, err)
-			t.Cleanup(func() { require.NoError(t, n.Close()) })
-			return n
-		}
-		disk := vfs.NewCrashableMem()
-		requireSuspendedAfterRestart := func(expected bool) {
-			t.Helper()
-			restarted := openNode(disk.CrashClone(vfs.CrashCloneCfg{}))
-			time.Sleep(time.Second / 2)
-			if cause := restarted.Tasks()[0].Error; strings.Contains(cause, "suspended") != expected {
-				t.Fatalf("the error of the task is %q, expected a suspension: %t", cause, expected)
-			}
-		}
-		original := openNode(disk)
-		// A relay probes its servers first, so it opens no WebSocket, which would bypass transport.
-		request := adhoc.Request{Source: adhoc.Endpoint{URL: "http://127.0.0.1/source"}, Target: adhoc.Endpoint{URL: "http://127.0.0.1/orders"}, Continuous: true}
-		_, err := original.Replications().Run(t.Context(), request)
-		require.NoError(t, err)
-		target.isDown.Store(isTargetDown)
-		require.NoError(t, openNode(disk.CrashClone(vfs.CrashCloneCfg{})).Replications().Cancel(request.ID()))
-		target.isDown.Store(false)
-		requireSuspendedAfterRestart(true)
-		time.Sleep(6 * time.Minute)
-		requireSuspendedAfterRestart(false)
+func TestBlockRestoreKeepsACancellationBetweenLocalDatabases(t *testing.T) {
+	knownbug.ExpectFailure(t, 90, "expected a suspension: true")
+	runCancellationTest(t, "", func(f *cancellationFixture) {
+		f.cancelOnACopy(false)
+		f.requireSuspendedAfterRestart(true)
 	})
 }

@@ -78,13 +78,17 @@ func (m *Manager) addContinuousReplication(ctx context.Context, request Request)
 	return nil
 }
 
-// storeReplication deletes the request if encoded is nil. It requires configurationMutex.
-func (m *Manager) storeReplication(id string, encoded []byte) error {
+// storeReplication deletes the request if encoded is nil, and writes others atomically with it. It requires configurationMutex.
+func (m *Manager) storeReplication(id string, encoded []byte, others ...store.MetadataEntry) error {
+	return m.putMetadata(append(others, store.MetadataEntry{Key: replicationPrefix + id, Value: encoded})...)
+}
+
+func (m *Manager) putMetadata(entries ...store.MetadataEntry) error {
 	database, err := m.options.Store.OpenOrCreateDatabase(replicationsDatabase)
 	if err != nil {
 		return err
 	}
-	return database.PutMetadata(store.MetadataEntry{Key: replicationPrefix + id, Value: encoded})
+	return database.PutMetadata(entries...)
 }
 
 // Resume starts the stored continuous replications.
@@ -96,6 +100,9 @@ func (m *Manager) Resume() error {
 		return err
 	}
 	defer m.lockConfiguration()()
+	if err := m.resumePendingMarkers(database); err != nil {
+		return err
+	}
 	return database.ScanMetadata(replicationPrefix, func(key string, value []byte) error {
 		var stored storedReplication
 		// The decoder's error may quote a credential.
@@ -104,6 +111,8 @@ func (m *Manager) Resume() error {
 		} else if stored.DirectoryID != m.options.DirectoryID {
 			m.addSuspendedReplication(stored.Request, errSuspended)
 		} else {
+			// Every copy of a request without a nonce derives the same one, also a snapshot that precedes the upgrade.
+			stored.Nonce = cmp.Or(stored.Nonce, fmt.Sprintf("%s-%x", stored.ID(), stored.DirectoryID))
 			m.startContinuousReplication(stored, true)
 		}
 		return nil

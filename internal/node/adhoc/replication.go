@@ -155,7 +155,7 @@ func (m *Manager) registerReplication(ctx context.Context, request Request) (_ c
 }
 
 // Cancel returns once the replications with the given ID have stopped for good.
-func (m *Manager) Cancel(id string) error {
+func (m *Manager) Cancel(id string) (err error) {
 	defer m.lockConfiguration()()
 	m.mutex.Lock()
 	running := slices.Collect(maps.Values(m.replications))
@@ -164,13 +164,19 @@ func (m *Manager) Cancel(id string) error {
 		return fmt.Errorf("%w: %q", ErrNotFound, id)
 	}
 	for _, r := range running {
+		var markers map[string]pendingMarker
 		if r.request.Continuous {
-			if err := m.storeReplication(id, nil); err != nil {
+			if markers, err = m.storeCancellation(r); err != nil {
 				return err
 			}
 		}
 		r.stop(errCancelled)
-		m.markCancellation(r)
+		for key, marker := range markers {
+			if !m.sendMarker(key, marker) && m.options.Supervisor.BeginTask() == nil {
+				m.retryMarker(key, marker)
+				m.options.Supervisor.EndTask()
+			}
+		}
 	}
 	return nil
 }
