@@ -162,6 +162,42 @@ func TestSelectorCopiesNoTombstoneWithoutItsWinner(t *testing.T) {
 	})
 }
 
+func TestSelectorPullsNoTombstoneBesideALeafOfFormerChannels(t *testing.T) {
+	f := newFixture(t, false)
+	formatRevision := func(generation int, digit string) string {
+		return fmt.Sprint(generation, "-", strings.Repeat(digit, 32))
+	}
+	writePath := func(digits, channel string) {
+		edit := store.Edit{ID: "order", Deleted: channel == "", Body: []byte(`{}`)}
+		if !edit.Deleted {
+			edit.Body, edit.Channels = fmt.Appendf(nil, `{"channels":[%q]}`, channel), []string{channel}
+		}
+		for index, digit := range digits {
+			revision, err := revtree.ParseRevisionID(formatRevision(len(digits)-index, string(digit)))
+			require.NoError(t, err)
+			edit.Path = append(edit.Path, revision)
+		}
+		writeEdits(t, f.source, edit)
+	}
+	for _, leaf := range [][2]string{{"a", "x"}, {"ea", "y"}, {"cba", "x"}} {
+		writePath(leaf[0], leaf[1])
+		f.replicate()
+	}
+	writePath("dcba", "y")
+	writePath("fea", "")
+	// CouchDB's feed lists only the leaves that match.
+	f.setInterceptor(func(w http.ResponseWriter, r *http.Request, next http.Handler) bool {
+		return strings.HasSuffix(r.URL.Path, "_changes") && rewriteResponse(w, r, next, `{"rev":"`+formatRevision(4, "d")+`"},`, "")
+	})
+	options := f.buildOptions()
+	options.Selector = []byte(`{"_deleted":true}`)
+	_, err := couchclient.Replicate(t.Context(), options)
+	require.NoError(t, err)
+	f.setInterceptor(nil)
+	f.replicate()
+	requireLiveWithoutConflict(t, f.target)
+}
+
 func TestInvalidLoserHoldsBackNoTombstone(t *testing.T) {
 	forEachDirection(t, func(t *testing.T, f *fixture) {
 		loser, err := revtree.ParseRevisionID("1-0")

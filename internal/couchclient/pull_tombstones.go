@@ -43,7 +43,7 @@ func (p *puller) omitResolutionTombstones(ctx context.Context, batch []document.
 		var err error
 		if data != nil {
 			if leaf, err = document.Parse(data); err == nil && !leaf.Deleted {
-				isOmitted[id], err = p.includesAllLiveLeaves(id, deletedRevisions[id])
+				isOmitted[id], err = p.includesAllLiveLeaves(id, deletedRevisions[id], leaf.Revision)
 			}
 		} else if cause.Kind != "not_found" {
 			err = errors.New("the source cannot supply the winner: " + cause.Kind + ": " + cause.Reason)
@@ -57,10 +57,15 @@ func (p *puller) omitResolutionTombstones(ctx context.Context, batch []document.
 	return slices.DeleteFunc(batch, func(revision document.Parsed) bool { return isOmitted[revision.ID] }), err
 }
 
-// includesAllLiveLeaves reports whether the local document id has no live leaf outside revisions.
-func (p *puller) includesAllLiveLeaves(id string, revisions []revtree.RevisionID) (includesAll bool, err error) {
+// includesAllLiveLeaves reports whether the local document id has no live leaf outside revisions. It ignores
+// a leaf of former channels, beside which a tombstone opens a delete conflict, unless that is sourceWinner.
+func (p *puller) includesAllLiveLeaves(id string, revisions []revtree.RevisionID, sourceWinner revtree.RevisionID) (includesAll bool, err error) {
 	err = p.local.View(id, func(d *store.Document) error {
-		includesAll = !slices.ContainsFunc(d.State.Leaves(), func(leaf *revtree.Leaf) bool { return !leaf.Deleted && !slices.Contains(revisions, leaf.ID) })
+		currentChannels := d.State.CurrentChannels()
+		includesAll = !slices.ContainsFunc(d.State.Leaves(), func(leaf *revtree.Leaf) bool {
+			return !leaf.Deleted && !slices.Contains(revisions, leaf.ID) &&
+				(leaf.ID == sourceWinner || len(revtree.SubtractChannels(leaf.Channels, currentChannels)) == 0)
+		})
 		return nil
 	})
 	if errors.Is(err, store.ErrNotFound) {
