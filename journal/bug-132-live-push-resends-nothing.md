@@ -6,7 +6,7 @@
 
 **Cause.** An idle push sends no request, and PouchDB silently creates a checkpoint that it finds missing.
 
-**Fix.** A push that starts reads the missing checkpoint twice before it writes one, and a push that continues reads it once. The server answers that write with 503, and PouchDB starts again from the beginning.
+**Fix.** A push that starts reads the missing checkpoint twice before it writes one, and a push that continues reads it once. The server answers that write with 412, and PouchDB starts again from the beginning.
 Recognizing the session id was rejected, since the backup may precede the session.
 
 **Tests.** `TestPouchDBPushThatOutlivesItsCheckpointMustRestart`, `TestLivePouchDBPushResendsLostWritesAfterItsNextWrite`.

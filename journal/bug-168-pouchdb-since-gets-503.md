@@ -12,7 +12,10 @@
 
 **Cost.** None.
 
-**Open.** A positive number as `since` still fails once: its checkpoint requests equal those of a push that outlives a restore. `TestPouchDBPushStartsWithPositiveSince` is
+**A pull with a positive number.** The refusal is now 412 instead of 503. PouchDB takes a 4xx from its source for a read-only one and goes on, and a push restarts as before.
+Test: "a first pull starts at an integer since" in `extensions.test.js`. Cost: that pull leaves no checkpoint on the server, so the next one without `since` starts from the beginning.
+
+**Open.** A push with a positive number as `since` still fails once: its checkpoint requests equal those of a push that outlives a restore. `TestPouchDBPushStartsWithPositiveSince` is
 expected to fail. The fix of bug 132 stays, because that bug lost data.
 
 Two other signs were rejected on paper. A push that continues has usually sent `_revs_diff` to this incarnation, but not if the app slept between its `_bulk_docs` and its checkpoint.

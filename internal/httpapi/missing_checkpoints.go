@@ -16,8 +16,9 @@ import (
 // maxMissingCheckpoints exceeds the number of devices in a fleet of 40,000.
 const maxMissingCheckpoints = 1 << 16
 
+// errCheckpointLost ends a push. A pull with an integer as since writes the same body, but continues after a status of 4xx.
 var errCheckpointLost = &apiError{
-	http.StatusServiceUnavailable, "service_unavailable", "The database has lost the checkpoint of this replication, which must start again.",
+	http.StatusPreconditionFailed, "precondition_failed", "The database has lost the checkpoint of this replication, which must start again.",
 }
 
 // missingCheckpoints counts the reads of each absent local document, by a digest of its key.

@@ -54,7 +54,7 @@ func TestPouchDBPushThatOutlivesItsCheckpointMustRestart(t *testing.T) {
 		writeCheckpoint(201)
 		s.expect(200, "DELETE", "/db", "")
 		s.expect(201, "PUT", "/db", "")
-		writeCheckpoint(503)
+		writeCheckpoint(412)
 	}
 	// A pull that finds no checkpoint on its device reads none from its source.
 	s.expect(404, "GET", "/db/_local/pull", "")

@@ -74,3 +74,12 @@ test("a revision that the server cannot store does not abort a push", async () =
   assert.deepEqual([result.docs_written, result.doc_write_failures], [1, 1]);
   assert.deepEqual(Object.keys(await readLeaves(remote)), ["good"]);
 });
+
+test("a first pull starts at an integer since", async () => {
+  const [local, remote] = [openLocal(), openRemote()];
+  await remote.put({ _id: "earlier" });
+  await remote.put({ _id: "later" });
+  await local.replicate.from(remote, { since: 1 });
+  await local.get("later");
+  await assert.rejects(local.get("earlier"), { status: 404 });
+});
