@@ -15,7 +15,7 @@
 
 **Cost.** A server that answers 500 to everything but the checkpoints yields failures, which the next call retries, instead of an error.
 
-**Open: CouchDB's replicator.** If a document is reassigned between the feed and the fetch, it gets "missing" and ends with `missing_doc`. The next call goes on.
+**CouchDB's replicator.** If a document is reassigned between the feed and the fetch, it got "missing" and ended with `missing_doc`.
 
 | Answer to `open_revs` | Outcome |
 |---|---|
@@ -23,8 +23,13 @@
 | The last readable leaf | Needs superseded bodies, and serves a former reader |
 | An empty body under the listed id | A second content for that revision |
 | A local document in its place | Tried and undone: the replicator goes on, but so skips for good what a lagging server lacks (bug 227) |
+| The same, only for a revision that this server has superseded | Chosen. The server that listed it gets the descendant too, and lists that if the reader may have it |
 
-`TestListedRevisionIsServedAfterAReassignment` is expected to fail.
+Tests: `TestCouchDBReplicatorCanSkipAReassignedDocument`, and `TestCouchDBReplicatorSkipsADocumentThatIsReassignedMeanwhile` with CouchDB itself.
+Cost: the target gets one local document, and a former reader can learn that a revision has a descendant.
+
+**Open.** The other leaf of a conflict, or the tombstone of a resolved one, is still "missing": `TestCouchDBReplicatorCanSkipTheOtherLeafOfAReassignedDocument` is expected to fail.
+Another server may have listed it after the document's return, and would not list it again. The request does not tell which feed it follows.
 
 **Counted twice.** The tester of the APIs saw a failing document twice in `doc_write_failures` after an edit, since the retry and the feed both listed it.
 A revision now counts once: `TestPushCountsAnEditedFailingDocumentOnce`.

@@ -179,6 +179,15 @@ func (h *documentReader) getOpenRevisions(options readOptions, latest bool) erro
 	if err != nil && (all || !errors.Is(err, store.ErrNotFound)) {
 		return err
 	}
+	if parts, isMultipart := encoder.(*multipartRevisionsEncoder); isMultipart && err != nil && latest && strings.HasPrefix(h.request.UserAgent(), couchDBReplicatorAgent) {
+		// Only a superseded revision may be skipped: whichever server has listed it also lists the descendant, once that is readable.
+		if isSuperseded, err := h.handle.HasSupersededAll(h.documentID, requested); err != nil {
+			return err
+		} else if isSuperseded {
+			parts.appendSkipMarker()
+			missing = nil
+		}
+	}
 	if err := h.flushAndContinue(); err != nil {
 		return err
 	}

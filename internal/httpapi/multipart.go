@@ -90,6 +90,14 @@ func (m *multipartRevisionsEncoder) appendMissing(revision revtree.RevisionID) {
 	m.appendText("\r\n--" + m.boundary)
 }
 
+const couchDBReplicatorAgent = "CouchDB-Replicator/"
+
+// appendSkipMarker answers CouchDB's replicator for a document that has left its channels since the feed listed it.
+// It fails at a missing revision and repeats a request without a part, but goes on after it has stored this local document.
+func (m *multipartRevisionsEncoder) appendSkipMarker() {
+	m.appendText("\r\nContent-Type: application/json\r\n\r\n" + `{"_id":"_local/coppice-skipped","_rev":"0-1"}` + "\r\n--" + m.boundary)
+}
+
 func (m *multipartRevisionsEncoder) appendEnd() { m.appendText("--") }
 
 // partSource returns the content of the next attachment that is marked "follows".

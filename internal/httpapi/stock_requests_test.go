@@ -71,13 +71,33 @@ func TestContinuousReplicationIsNotReplacedByAnotherCredential(t *testing.T) {
 }
 
 // CouchDB's replicator ends the whole replication at a missing revision.
-func TestListedRevisionIsServedAfterAReassignment(t *testing.T) {
-	knownbug.ExpectFailure(t, 77, "the listed revision is missing")
+func TestCouchDBReplicatorCanSkipAReassignedDocument(t *testing.T) {
+	t.Parallel()
 	s := startTestServer(t)
 	crew, revision := s.withChannels("crew", "x"), s.put("/db/order", `{"channels":["x"]}`)
-	crew.get("/db/_changes").check("results.*.changes.*.rev", revision)
 	s.put("/db/order?rev="+revision, `{"channels":["y"]}`)
-	if body := crew.get(`/db/order?latest=true&open_revs=["`+revision+`"]`, "Accept", "application/json").body; strings.Contains(body, `"missing"`) {
+	path := `/db/order?latest=true&open_revs=["` + revision + `"]`
+	if body := crew.get(path, replicatorHeaders...).body; strings.Contains(body, `"missing"`) || !strings.Contains(body, `"_id":"_local/`) {
+		t.Errorf("the replicator gets %s, expected only a local document", body)
+	}
+	for _, response := range []testResponse{crew.get(path, "Accept", "multipart/mixed"), s.withChannels("foreign", "z").get(path, replicatorHeaders...)} {
+		if !strings.Contains(response.body, `"missing"`) {
+			t.Errorf("another client gets %s, expected a missing revision", response.body)
+		}
+	}
+}
+
+var replicatorHeaders = []string{"Accept", "multipart/mixed", "User-Agent", "CouchDB-Replicator/3.3.1"}
+
+func TestCouchDBReplicatorCanSkipTheOtherLeafOfAReassignedDocument(t *testing.T) {
+	knownbug.ExpectFailure(t, 77, "the listed revision is missing")
+	s := startTestServer(t)
+	s.putPath("order", `"channels":["x"],`, "a")
+	s.putPath("order", `"channels":["x"],`, "b")
+	crew := s.withChannels("crew", "x")
+	crew.get("/db/_changes?style=all_docs").check("results.*.changes.*.rev", "1-b 1-a")
+	s.put("/db/order?rev=1-b", `{"channels":["y"]}`)
+	if body := crew.get(`/db/order?latest=true&open_revs=["1-a"]`, replicatorHeaders...).body; strings.Contains(body, `"missing"`) {
 		t.Errorf("the listed revision is missing: %s", body)
 	}
 }

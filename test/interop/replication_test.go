@@ -255,3 +255,32 @@ func TestDatabaseNameWithAPlusSign(t *testing.T) {
 	}
 	require.NoError(t, compareDatabases(t.Context(), source, returned, 1))
 }
+
+func TestCouchDBReplicatorSkipsADocumentThatIsReassignedMeanwhile(t *testing.T) {
+	t.Parallel()
+	source, target := coppice.createDatabase(t), couchDB.createDatabase(t)
+	for _, id := range []string{"kept", "moved"} {
+		source.putDocument(t, id, object{"channels": []string{"crew-1"}})
+	}
+	user := object{"password": "crew-password", "grants": object{source.name: object{"read": []string{"crew-1"}}}}
+	require.NoError(t, coppice.client.DoJSON(t.Context(), http.MethodPut, "/_users/"+source.name, user, nil))
+	sourceURL, err := url.Parse(coppice.url)
+	require.NoError(t, err)
+	var hasMoved atomic.Bool
+	proxy := httputil.NewSingleHostReverseProxy(sourceURL)
+	listener := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/_bulk_get") && hasMoved.CompareAndSwap(false, true) {
+			source.putDocument(t, "moved", object{"channels": []string{"crew-2"}})
+		}
+		proxy.ServeHTTP(w, r)
+	}))
+	defer listener.Close()
+	proxied := database{&server{name: "proxy", url: strings.Replace(listener.URL, "://", "://"+source.name+":crew-password@", 1)}, source.name}
+	couchDB.replicate(t, proxied, target, nil)
+	if ids := target.listDocumentIDs(t); !slices.Equal(ids, []string{"kept"}) {
+		t.Errorf("the target has %v, expected only kept", ids)
+	}
+	source.putDocument(t, "moved", object{"channels": []string{"crew-1"}})
+	couchDB.replicate(t, proxied, target, nil)
+	require.NoError(t, compareDatabases(t.Context(), source, target, 2))
+}
