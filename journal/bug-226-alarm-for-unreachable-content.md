@@ -1,13 +1,20 @@
-# Bug 226: the damage alarm for content that a node out of reach still has (open)
+# Bug 226: the damage alarm for content that a node out of reach still had
 
 **Found by** the simulation, in seeds 122002865, 122005873 and 122015339 at 845c539. Its checker allows missing content only after a fault has destroyed some.
 
-**Symptom.** A server stores an edit without its attachment, and raises the alarm, although nothing is lost. Reads there give 503 until the content arrives.
+**Symptom.** A server stored an edit without its attachment and raised the alarm, although nothing was lost. The alarm outlasted the arrival of the content.
 
-**Cause.** A search covers only the nodes that answer within 10 s. By the traces, the holder was a client that did not, a hub two links away in a ring, and hubs that refused a depot which only forwards the document.
+| Cause | Fix | Test |
+|---|---|---|
+| The finding was recorded like a damaged file | It belongs to its missing marker, and ends with it. Other findings stay | `TestAlarmEndsWhenMissingContentArrives` |
+| A depot took the hubs' refusal to show it a document for proof of absence | It raises the alarm only on an upstream's verdict. The hub that gets the edit judges for itself | `TestDepotThatMayNotReadADocumentRaisesNoAlarmForItsContent` |
+| An on-demand depot never downloaded content for an upstream, even for another depot that could not get it (122015339) | It does so for an upstream that is no hub | `TestOnDemandDepotDownloadsContentForAnUpstreamDepot` |
+| The 10 s of a search passed while the hub was cut off, and the first client to return got the verdict (122002865) | A search starts again, once, if nobody has asked for two minutes | `TestInterruptedSearchWaitsForAHolderThatReconnects`, `TestInterruptedSearchEndsInTheNextSync` |
 
-**Why it is open.** Waiting for every possible holder would stall the edit, which was bug 10. An alarm that ends by itself when the content arrives was not built.
-The checker was eased for these seeds. A review undid that, so a seed that meets this bug fails.
-In seed 122015339 the content never arrives: the depot, which may not read the attachment on any hub, reports it as missing for good.
+The three seeds pass with the checker unchanged. An earlier attempt had eased it, which a review undid.
 
-**Test.** `TestAlarmEndsWhenMissingContentArrives`, expected to fail.
+**Cost.** A manual link's second sync of an edit without content waits 10 s for each server that searches. The end of a finding rewrites `damage.json`.
+Beyond 1,024 missing attachments, findings last until they are acknowledged.
+
+**What no fix can change.** While the only holder stays out of reach, the hubs report the content as missing. They receive exactly what they would if its disk were lost,
+so they could only keep silent about a real loss, or stall the edit, which was bug 10. A seed in which a tablet leaves a depot that stays cut off can therefore still fail the checker.

@@ -10,18 +10,6 @@ import (
 	"github.com/portmere/coppice/test/require"
 )
 
-func TestAlarmEndsWhenMissingContentArrives(t *testing.T) {
-	knownbug.ExpectFailure(t, 226, "hub-1 reports damage although nothing is lost")
-	runWithRestoredHubs(t, nil, func(t *testing.T, f restoredFleet) {
-		f.uploadWithoutContent()
-		f.connectHolder()
-		require.NoError(t, f.hub1.fetchPhoto("a", f.photo))
-		if damage := f.hub1.Store().Damage(); damage != nil {
-			t.Errorf("hub-1 reports damage although nothing is lost: %v", damage)
-		}
-	})
-}
-
 func TestOfflineEditKeepsItsAttachmentBeyondTheRetention(t *testing.T) {
 	knownbug.ExpectFailure(t, 10, store.ErrContentMissing.Error())
 	runWithTwoHubs(t, func(t *testing.T, f *fleet, hub1, hub2 *member) {

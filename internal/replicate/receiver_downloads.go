@@ -59,6 +59,8 @@ type download struct {
 	// claimedChannel is store.MergeResult.ClaimedChannel, and unobtainable store.MergeBatch.Unobtainable.
 	claimedChannel string
 	unobtainable   []store.SoughtAttachment
+	// isAbsenceUnconfirmed is store.MergeBatch.IsAbsenceUnconfirmed.
+	isAbsenceUnconfirmed bool
 	// isRemoved tells that the download has ended. Its fetches may still be unanswered.
 	isRemoved bool
 }
@@ -220,7 +222,7 @@ func (m *downloadManager) mergeDownloads(ctx context.Context) error {
 }
 
 func (m *downloadManager) mergeDownload(ctx context.Context, d *download) error {
-	result, isCurrent, err := m.mergeStagedState(ctx, d.id, d.unobtainable)
+	result, isCurrent, err := m.mergeStagedState(ctx, d.id, d.unobtainable, d.isAbsenceUnconfirmed)
 	if err != nil {
 		return err
 	}
@@ -322,7 +324,7 @@ func (m *downloadManager) queueStateFetch(d *download, haveSet []byte, length in
 }
 
 // mergeStagedState also tells whether that state includes every change that the peer has offered.
-func (m *downloadManager) mergeStagedState(ctx context.Context, id string, unobtainable []store.SoughtAttachment) (result store.MergeResult, isCurrent bool, err error) {
+func (m *downloadManager) mergeStagedState(ctx context.Context, id string, unobtainable []store.SoughtAttachment, isAbsenceUnconfirmed bool) (result store.MergeResult, isCurrent bool, err error) {
 	err = useStagedTransfer(ctx, m.staging, id, stateItemName, func(header *itemHeader, attestations *protocol.Attestations, message *protocol.Documents) error {
 		isCurrent = header.getDigest() == m.checkpoint.stagedStates[id]
 		if len(message.Documents) != 1 {
@@ -345,7 +347,7 @@ func (m *downloadManager) mergeStagedState(ctx context.Context, id string, unobt
 		}
 		return m.schedule(ctx, func() error {
 			batch := m.newMergeBatch()
-			batch.Unobtainable = unobtainable
+			batch.Unobtainable, batch.IsAbsenceUnconfirmed = unobtainable, isAbsenceUnconfirmed
 			batch.Origin, batch.Documents = m.options.Handle.Access().DeriveOrigin(header.Epoch), []store.Incoming{incoming}
 			results, err := m.mergeBatch(batch)
 			if err != nil {

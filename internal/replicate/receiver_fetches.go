@@ -292,6 +292,7 @@ func (q *fetchQueue) finishFetch(f *fetch) {
 	d := f.download
 	if errors.Is(f.failure, store.ErrAbsentInFleet) && d.sought == nil {
 		d.unobtainable = append(d.unobtainable, store.SoughtAttachment{ID: d.id, SHA256: f.attachment.SHA256, Length: f.attachment.Length})
+		d.isAbsenceUnconfirmed = d.isAbsenceUnconfirmed || errors.Is(f.failure, store.ErrAbsenceUnconfirmed)
 	} else if f.failure != nil {
 		d.failure = f.failure
 	} else if f.revisions != nil && !d.isRemoved && d.failure == nil {

@@ -43,7 +43,8 @@ func (s *fetchServer) startOpenings(stream uint64) {
 	}
 }
 
-// serveOrRelayAttachment downloads content that is left upstream, unless the peer is an upstream.
+// serveOrRelayAttachment downloads content that is left upstream, unless the peer is an upstream. A depot does so for
+// an upstream depot too, which may be unable to read the document on the hubs.
 // It runs beside the sender's goroutine.
 func (s *fetchServer) serveOrRelayAttachment(ctx context.Context, peer string, m *protocol.Fetch) (*blob.Reader, error) {
 	content, err := s.serveAttachment(peer, m)
@@ -52,6 +53,11 @@ func (s *fetchServer) serveOrRelayAttachment(ctx context.Context, peer string, m
 	}
 	if s.options.Linked {
 		s.options.Handle.SearchClientsForUpstream(m.ID, m.SHA256)
+		if s.local.Role != tabletRole && s.peer.Role != "hub" {
+			if content, downloadError := s.options.Handle.FetchAttachment(ctx, m.ID, m.SHA256); downloadError == nil {
+				return content, nil
+			}
+		}
 		return nil, err
 	}
 	if content, err = s.options.Handle.FetchAttachment(ctx, m.ID, m.SHA256); errors.Is(err, store.ErrNotDownloaded) && !errors.Is(err, store.ErrContentMissing) {

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/portmere/coppice/internal/blob"
+	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/layout"
 )
@@ -40,7 +41,7 @@ func (h *Handle) DownloadForClient(ctx context.Context, id string, attachment re
 	}
 	err := downloader.downloadFromFleet(ctx, request, asksServers)
 	if !asksServers && errors.Is(err, ErrAbsentOnServer) {
-		return ErrAbsentInFleet // No other node may be asked for this credential. One that has the content for id supplies it later.
+		return ErrAbsenceUnconfirmed // No other node may be asked for this credential. One that has the content for id supplies it later.
 	}
 	return err
 }
@@ -66,12 +67,17 @@ func (h *Handle) downloadFromFleet(ctx context.Context, request AttachmentReques
 			return err
 		}
 	}
+	if delay := d.onDemand.searches.renewAfterIdleTime(SoughtAttachment{request.ID, request.Attachment.SHA256, request.Attachment.Length}); delay > 0 && notify.Sleep(ctx, delay) {
+		return h.downloadFromFleet(ctx, request, asksServers)
+	}
 	hasSearchFailed, searchError := d.searchClients(request.ID, request.Attachment)
 	switch {
 	case searchError != nil || !errors.Is(err, ErrAbsentOnServer) && !errors.Is(err, ErrAbsentInFleet):
 		return cmp.Or(searchError, err)
 	case !hasSearchFailed:
 		return fmt.Errorf("%w: %w", ErrNotDownloaded, errSearchInProgress)
+	case asksServers && !d.isHub() && !errors.Is(err, ErrAbsentInFleet):
+		return fmt.Errorf("%w: %w", ErrNotFound, ErrAbsenceUnconfirmed)
 	case asksServers:
 		return fmt.Errorf("%w: %w", ErrNotFound, ErrAbsentInFleet)
 	}

@@ -63,7 +63,7 @@ func (d *Database) loadRollbackTime() error {
 func (t *transaction) replaceReference(c *change, sha [32]byte) {
 	d, isMissing := t.database, slices.Contains(c.blobs.missing, sha)
 	if isMissing {
-		t.batch.Delete(d.buildAttachmentKey(missingMarkerPrefix, sha, c.id))
+		t.endMissingMarker(c.id, sha)
 	}
 	if !d.isHub() {
 		// After a failed read, retaining is the safe choice.

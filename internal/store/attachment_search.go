@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -24,6 +25,8 @@ const (
 	maxSearchCount = 4096
 	// searchAnnouncementDelay bounds how often new searches wake the sessions of all clients.
 	searchAnnouncementDelay = time.Second
+	// searchIdleTimeout exceeds the longest retry delay of a connected requester.
+	searchIdleTimeout = 2 * time.Minute
 )
 
 // ErrAbsentOnServer reports that a server has no such content for the requester, and ErrAbsentInFleet
@@ -31,6 +34,8 @@ const (
 var (
 	ErrAbsentOnServer = errors.New("the server lacks the content, or this node may not read its document there")
 	ErrAbsentInFleet  = errors.New("no connected node has the content")
+	// ErrAbsenceUnconfirmed is ErrAbsentInFleet without that answer of an upstream, which may have refused the request instead.
+	ErrAbsenceUnconfirmed = fmt.Errorf("%w, or this node may not read its document upstream", ErrAbsentInFleet)
 )
 
 var errSearchInProgress = errors.New("the server is requesting the content from its clients")
@@ -51,12 +56,34 @@ type searchTable struct {
 	mutex             sync.Mutex
 	entries           map[SoughtAttachment]search
 	isAnnouncementDue bool
+	// requestTime is when a client last asked for the result of any search.
+	requestTime time.Time
 }
 
 type search struct {
 	// progressTime is when the search began, or last received a byte.
 	progressTime time.Time
 	channels     layout.ChannelList
+	// renewalTime is zero until renewAfterIdleTime has restarted the search.
+	renewalTime time.Time
+}
+
+// renewAfterIdleTime restarts the searches if no client has asked for searchIdleTimeout: the server may have been
+// unreachable, and the holder may reconnect after the requester. Each search is restarted once, so that short connections
+// reach a verdict too. It returns the rest of the restarted SearchTimeout of key.
+func (t *searchTable) renewAfterIdleTime(key SoughtAttachment) time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now := time.Now()
+	if now.Sub(t.requestTime) >= searchIdleTimeout {
+		for sought, entry := range t.entries {
+			if entry.renewalTime.IsZero() {
+				t.entries[sought] = search{now, entry.channels, now}
+			}
+		}
+	}
+	t.requestTime = now
+	return t.entries[key].renewalTime.Add(SearchTimeout).Sub(now)
 }
 
 // searchClients starts a search unless it is running, and reports whether it has failed.
@@ -78,7 +105,7 @@ func (d *Database) searchClients(id string, attachment revtree.Attachment) (hasF
 		table.entries = map[SoughtAttachment]search{}
 	}
 	if len(table.entries) < maxSearchCount || table.removeOldestLocked() {
-		table.entries[key] = search{time.Now(), channels}
+		table.entries[key] = search{progressTime: time.Now(), channels: channels}
 		if !table.isAnnouncementDue {
 			table.isAnnouncementDue = true
 			time.AfterFunc(searchAnnouncementDelay, d.announceSearches)
@@ -137,7 +164,7 @@ func (d *Database) RecordSearchProgress(sought SoughtAttachment) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	if entry, exists := table.entries[sought]; exists {
-		table.entries[sought] = search{time.Now(), entry.channels}
+		table.entries[sought] = search{time.Now(), entry.channels, entry.renewalTime}
 	}
 }
 

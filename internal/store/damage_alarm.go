@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -21,6 +22,7 @@ const (
 )
 
 // Damage is the alarm that damaged data raises. It survives restarts, until AcknowledgeDamage.
+// A finding of missing content also ends when the content arrives or loses its reference.
 type Damage struct {
 	// EventCount includes the events that Events omits.
 	EventCount int `json:"event_count"`
@@ -48,10 +50,17 @@ type DamageEvent struct {
 	IsLossless bool `json:"lossless"`
 }
 
+// alarmState is the content of damageFileName. Its Damage lasts until AcknowledgeDamage.
+type alarmState struct {
+	Damage
+	// Missing is empty but not nil after the last finding has ended.
+	Missing []missingFinding `json:"missing_content,omitzero"`
+}
+
 type damageAlarm struct {
 	// semaphore guards the file and isUnsaved.
 	semaphore chan struct{}
-	current   atomic.Pointer[Damage]
+	current   atomic.Pointer[alarmState]
 	isUnsaved bool
 }
 
@@ -64,35 +73,64 @@ func (s *Store) loadDamage() error {
 	if err != nil || content == nil {
 		return kv.ClassifyError(err)
 	}
-	damage := new(Damage)
-	if json.Unmarshal(content, damage, json.RejectUnknownMembers(true)) != nil || len(damage.Events) == 0 {
-		damage = &Damage{1, true, []DamageEvent{{Time: time.Now().UTC(), Problem: damageFileName + ", the record of earlier damage, is unreadable"}}}
+	state := new(alarmState)
+	if json.Unmarshal(content, state, json.RejectUnknownMembers(true)) != nil || len(state.Events) == 0 && state.Missing == nil {
+		state = &alarmState{Damage: Damage{1, true, []DamageEvent{{Time: time.Now().UTC(), Problem: damageFileName + ", the record of earlier damage, is unreadable"}}}}
 	}
-	s.alarm.current.Store(damage)
+	s.alarm.current.Store(state)
 	return nil
 }
 
 // Damage returns the alarm, or nil if it is not raised. The caller must not modify it.
-func (s *Store) Damage() *Damage { return s.alarm.current.Load() }
+func (s *Store) Damage() *Damage {
+	state := s.getAlarmState()
+	if len(state.Events)+len(state.Missing) == 0 {
+		return nil
+	}
+	events := slices.Clone(state.Events)
+	for _, finding := range state.Missing[max(0, len(state.Missing)-maxDamageEventCount):] {
+		events = append(events, finding.DamageEvent)
+	}
+	if len(state.Missing) > 0 {
+		slices.SortStableFunc(events, func(a, b DamageEvent) int { return a.Time.Compare(b.Time) })
+	}
+	return &Damage{state.EventCount + len(state.Missing), state.MayHaveLostData || len(state.Missing) > 0, events[max(0, len(events)-maxDamageEventCount):]}
+}
+
+func (s *Store) getAlarmState() alarmState { return *cmp.Or(s.alarm.current.Load(), new(alarmState)) }
 
 // RecordDamage logs events, sets their time and raises the alarm. It ignores a problem that the alarm lists already.
 func (s *Store) RecordDamage(events ...DamageEvent) {
+	s.updateAlarm(func(state *alarmState) (isChanged bool) {
+		for _, event := range events {
+			isChanged = state.addEvent(s.logDamage(event)) || isChanged
+		}
+		return isChanged
+	})
+}
+
+// logDamage returns event with its time set.
+func (s *Store) logDamage(event DamageEvent) DamageEvent {
+	event.Time, event.Problem = time.Now().UTC(), strings.ToValidUTF8(event.Problem, "?")
+	s.options.Logger.Error("stored data is damaged", "problem", event.Problem, "lossless", event.IsLossless)
+	return event
+}
+
+func (d *Damage) addEvent(event DamageEvent) (isAdded bool) {
+	if slices.ContainsFunc(d.Events, func(listed DamageEvent) bool { return listed.Problem == event.Problem }) {
+		return false
+	}
+	kept := d.Events[max(0, len(d.Events)-maxDamageEventCount+1):]
+	*d = Damage{d.EventCount + 1, d.MayHaveLostData || !event.IsLossless, append(slices.Clone(kept), event)}
+	return true
+}
+
+// updateAlarm saves the result of update, which must replace the slices of state instead of modifying them.
+func (s *Store) updateAlarm(update func(state *alarmState) (isChanged bool)) {
 	s.alarm.semaphore <- struct{}{}
 	defer func() { <-s.alarm.semaphore }()
-	var next Damage
-	if previous := s.Damage(); previous != nil {
-		next = *previous
-	}
-	for _, event := range events {
-		event.Time, event.Problem = time.Now().UTC(), strings.ToValidUTF8(event.Problem, "?")
-		s.options.Logger.Error("stored data is damaged", "problem", event.Problem, "lossless", event.IsLossless)
-		if !slices.ContainsFunc(next.Events, func(listed DamageEvent) bool { return listed.Problem == event.Problem }) {
-			kept := next.Events[max(0, len(next.Events)-maxDamageEventCount+1):]
-			next = Damage{next.EventCount + 1, next.MayHaveLostData || !event.IsLossless, append(slices.Clone(kept), event)}
-			s.alarm.isUnsaved = true
-		}
-	}
-	if !s.alarm.isUnsaved {
+	next := s.getAlarmState()
+	if !update(&next) && !s.alarm.isUnsaved {
 		return
 	}
 	s.alarm.current.Store(&next)

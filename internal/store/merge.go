@@ -146,7 +146,7 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 	}
 	// An upstream that sends a state contradicts the removal that hid c.
 	merged.Changed = merged.Changed || isSalvaged || c.isHidden && batch.FromUpstream
-	admitter.writeMissingMarkers(!batch.FromUpstream || t.database.isHub())
+	admitter.writeMissingMarkers(!batch.FromUpstream && !batch.IsAbsenceUnconfirmed || t.database.isHub())
 	t.noteResult(c, merged)
 	if merged.Changed {
 		c.mergedBy, c.isFromUpstream = h, c.isFromUpstream || batch.FromUpstream

@@ -43,13 +43,22 @@ func (t *transaction) setMissingMarker(id string, attachment revtree.Attachment)
 	d.refetches.lost.announceAddition()
 }
 
+func (t *transaction) endMissingMarker(id string, sha [32]byte) {
+	t.batch.Delete(t.database.buildAttachmentKey(missingMarkerPrefix, sha, id))
+	t.endedMarkers = append(t.endedMarkers, MissingAttachment{id, sha})
+}
+
 func (d *Database) loadMissingMarkers() error {
-	return d.engine.Scan(kv.NewPrefixRange(d.space.AppendKey(nil, layout.KindMetadata, missingMarkerPrefix)), func(key, _ []byte) error {
+	err := d.engine.Scan(kv.NewPrefixRange(d.space.AppendKey(nil, layout.KindMetadata, missingMarkerPrefix)), func(key, _ []byte) error {
 		id := string(key[min(len(key), layout.KeyPrefixLength+len(missingMarkerPrefix)+sha256.Size):])
 		d.refetches.lost.addCandidate(id)
 		d.refetches.lost.addRecheck(id)
 		return nil
 	})
+	if err == nil { // A crash may have followed the end of a marker.
+		d.endMissingFindings(func(marker MissingAttachment) bool { return !d.MayLackContent(marker.ID) })
+	}
+	return err
 }
 
 // admitMissingContent moves the unobtainable content from a.missingBlobs to a.omittedBlobs, and sets RequiresProof in added.
@@ -83,7 +92,7 @@ func (a *leafAdmitter) writeMissingMarkers(raisesAlarm bool) {
 		}
 		t.setMissingMarker(c.id, attachment)
 		if raisesAlarm && !strings.HasPrefix(d.name, "_") { // A system database with attachments only relays them.
-			d.engine.store.RecordDamage(DamageEvent{Problem: fmt.Sprintf("database %q: %s", d.name, DescribeMissingContent(AttachmentRequest{ID: c.id, Attachment: attachment}))})
+			d.recordMissingFinding(AttachmentRequest{ID: c.id, Attachment: attachment})
 		}
 	}
 }
@@ -153,7 +162,7 @@ func (t *transaction) deleteMissingMarker(c *change, sha [32]byte) error {
 	d := t.database
 	isMissing, err := t.reader.hasMissingMarker(sha, c.id)
 	if isMissing && !d.blobs.IsAbsent(sha) {
-		t.batch.Delete(d.buildAttachmentKey(missingMarkerPrefix, sha, c.id))
+		t.endMissingMarker(c.id, sha)
 		c.isModified = c.isModified || c.blobs.previous[sha] > 0 && d.withholdsIncompleteDocuments()
 		d.refetches.lost.announceAddition() // The document may be complete now.
 	}

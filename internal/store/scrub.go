@@ -121,7 +121,7 @@ func (s *Store) scrubDatabases() error {
 			err = d.commitKeys(d.markIndexesObsolete)
 		}
 	}
-	if len(report.Problems) > 0 && s.Damage() == nil {
+	if len(report.Problems) > 0 && s.getAlarmState().EventCount == 0 {
 		s.RecordDamage(DamageEvent{Problem: report.Problems[0], IsLossless: true}) // Every document is readable.
 	}
 	return err
@@ -155,7 +155,7 @@ func (d *Database) rereadDocument(id string) {
 		failure = errors.Join(failure, err)
 	}
 	s := d.engine.store
-	if alarm := s.Damage(); (alarm == nil || !alarm.MayHaveLostData) && (errors.Is(failure, ErrCorruption) || errors.Is(failure, blob.ErrCorruption)) {
+	if !s.getAlarmState().MayHaveLostData && (errors.Is(failure, ErrCorruption) || errors.Is(failure, blob.ErrCorruption)) {
 		s.RecordDamage(DamageEvent{Problem: fmt.Sprintf("database %q: document %q is still damaged; write it again unless another node has it", d.name, id)})
 	}
 }

@@ -28,6 +28,8 @@ type transaction struct {
 	unpins []func()
 	// obsoletePartials are the downloads whose leases the commit ended.
 	obsoletePartials []blob.Partial
+	// endedMarkers lists the missing markers that the commit deletes.
+	endedMarkers []MissingAttachment
 	// mayUseReserve exempts the commit from the reserve of disk space.
 	mayUseReserve bool
 	// estimatedBytes, unless 0, is the expected size of all records.
@@ -255,6 +257,9 @@ func (t *transaction) finish(isStored bool) {
 		if c := &t.changes[index]; c.state != nil {
 			t.finishPayload(c, isStored)
 		}
+	}
+	if isStored && len(t.endedMarkers) > 0 {
+		t.database.endMissingFindings(func(marker MissingAttachment) bool { return slices.Contains(t.endedMarkers, marker) })
 	}
 	releaseAll(t.unpins)
 	t.database.blobIndex.discardPartials(t.obsoletePartials)

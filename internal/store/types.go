@@ -298,7 +298,9 @@ type MergeBatch struct {
 	FromDepot bool
 	// Unobtainable lists content for which an upstream or DownloadForClient has answered ErrAbsentInFleet. It gets a missing marker.
 	Unobtainable []SoughtAttachment
-	Documents    []Incoming
+	// IsAbsenceUnconfirmed is set if one of those answers was ErrAbsenceUnconfirmed.
+	IsAbsenceUnconfirmed bool
+	Documents            []Incoming
 }
 
 // StagedBody is a body received ahead of the transfer that needs it.
