@@ -418,3 +418,11 @@ A clock in the counter cures that, but depends on the depots' clocks agreeing, a
 | 112004268 | A depot that had fallen back to another depot had not yet returned to a hub | The check of the carried deletion waits for the tombstone, up to the convergence timeout |
 | 112006115 | A depot dropped a stock peer's tombstone that had no channel there, once the hubs held it | The node that imported such a tombstone may drop it. The check of two copies still applies |
 | 120007662 | A hub refused a tombstone with a body, of an unknown document whose only channel the tablet had lost | The model of the grants knows that refusal. That seed's schedule changed before the correction, so it does not test it |
+
+Two of those corrections were wider than their cause. The wait for a carried tombstone now needs an upstream depot without the grant, and an imported
+tombstone counts as unrouted only if the node had shown no routed revision. A branch id again needs a revision that its author may drop.
+
+| Seed | What the product did | Correction |
+|---|---|---|
+| 125008291, 124006096 | The depot deleted one of two live leaves, which resolves a conflict and opens no delete conflict | The check applies if the depot's tombstone left no live leaf |
+| 123002880 | A tablet kept a hidden order whose photo had been lost with a hub's disk, so that no hub held it whole | A node need not drop a document whose content the hub reports as missing |

@@ -2,11 +2,11 @@
 package knownbug
 
 import (
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -36,10 +36,12 @@ func ExpectFailure(t *testing.T, bugNumber int, expectedMessage string) {
 // buildChildCommand returns a command that runs only t, with the package's own flags and the remaining timeout.
 func buildChildCommand(t *testing.T) *exec.Cmd {
 	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
-	arguments := slices.DeleteFunc(slices.Clone(os.Args[1:]), func(argument string) bool {
-		return strings.HasPrefix(argument, "-test.")
+	arguments := []string{"-test.run=" + pattern}
+	flag.Visit(func(setFlag *flag.Flag) {
+		if !strings.HasPrefix(setFlag.Name, "test.") {
+			arguments = append(arguments, fmt.Sprintf("-%s=%s", setFlag.Name, setFlag.Value))
+		}
 	})
-	arguments = append(arguments, "-test.run="+pattern)
 	if deadline, ok := t.Deadline(); ok {
 		arguments = append(arguments, fmt.Sprint("-test.timeout=", time.Until(deadline)))
 	}

@@ -9,6 +9,13 @@ import (
 
 const outcomeVariable = "KNOWN_BUG_OUTCOME"
 
+// TestUnselected fails in a child process that runs more than TestExpectFailure.
+func TestUnselected(t *testing.T) {
+	if os.Getenv(testNameVariable) != "" {
+		t.Fatal("the child process ran an unselected test")
+	}
+}
+
 func TestExpectFailure(t *testing.T) {
 	if outcome := os.Getenv(outcomeVariable); outcome != "" {
 		ExpectFailure(t, 0, "lost edit")
@@ -22,7 +29,7 @@ func TestExpectFailure(t *testing.T) {
 		"success":     "the test of bug 0 passes",
 		"setup error": "failed without the expected message",
 	} {
-		command := exec.Command(os.Args[0], "-test.v", "-test.run=^TestExpectFailure$")
+		command := exec.Command(os.Args[0], "-test.v", "-test.run", "^TestExpectFailure$")
 		command.Env = append(os.Environ(), outcomeVariable+"="+outcome)
 		output, err := command.CombinedOutput()
 		if (err == nil) != (outcome == "lost edit") || !strings.Contains(string(output), expectedOutput) {

@@ -119,6 +119,8 @@ func (f *fleet) observeFleet() (fleetState, error) {
 				problems = append(problems, fmt.Errorf("%s cannot read %s", r.name, d.ID))
 			} else if handle, err := p.getHandle(); err != nil || !p.checkAttachments(handle, d, o, o.leaves) {
 				problems = append(problems, fmt.Errorf("%s cannot read an attachment of %s", r.name, d.ID))
+			} else if o.hiddenLeaves != nil {
+				o.isIncompleteOnHub = len(f.listMissingOnHub(d.ID)) > 0
 			}
 		}
 		p.tasks.Done()

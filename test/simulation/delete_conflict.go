@@ -66,7 +66,11 @@ func (f *fleet) checkCarriedDeletion(d *document, random *rand.Rand) {
 			if r.role == node.RoleDepot {
 				w.content, w.keepsAttachments = plainTombstone, false
 			}
-			if p.sendWrites(w) {
+			if !p.sendWrites(w) {
+				return
+			}
+			// A tombstone that leaves another live leaf resolves a conflict, and deletes no document.
+			if o := p.observeDocument(d); r.role == node.RoleHub || o == nil || len(o.listLiveLeaves()) == 0 {
 				acknowledgedCount++
 			}
 		})
@@ -90,7 +94,10 @@ func (f *fleet) checkCarriedDeletion(d *document, random *rand.Rand) {
 	}
 	f.waitUntilConverged()
 	// A depot that has fallen back to one without the grant returns to a hub only after minutes.
-	for deadline := time.Now().Add(convergenceTimeout); acknowledgedCount == 2 && !lacksGrant(depot) && countHubLeaves() <= leafCount && time.Now().Before(deadline); {
+	mayUseUngrantedDepot := slices.ContainsFunc(depots, func(r *replica) bool {
+		return lacksGrant(r) && slices.Contains(depot.link.Upstreams, listURLs([]*replica{r})[0])
+	})
+	for deadline := time.Now().Add(convergenceTimeout); acknowledgedCount == 2 && !lacksGrant(depot) && mayUseUngrantedDepot && countHubLeaves() <= leafCount && time.Now().Before(deadline); {
 		time.Sleep(failoverDuration)
 	}
 	runOnReplica(hubs[0], func(p *process) {

@@ -13,6 +13,7 @@ type document struct {
 	*model.Document
 	// truncatedImports are the revisions that a stock peer has sent without their whole path.
 	truncatedImports []*model.Revision
+	unroutedImports  []unroutedImport
 	index            int
 	authors          map[*model.Revision][]*replica
 	// creations holds the writes without a parent whose revision is not known yet: the node chooses
@@ -25,6 +26,20 @@ type document struct {
 	defectiveRoot *model.Revision
 	// hasReissuedLeaf is set once a guard has kept a covered leaf, which may be one that another node has extended.
 	hasReissuedLeaf bool
+}
+
+// An unroutedImport is a stock peer's tombstone that reached a node without the document, where it has no channel.
+type unroutedImport struct {
+	tombstone *model.Revision
+	importer  *replica
+}
+
+// recordUnroutedImport precedes the import of revision by r, under the fleet's lock.
+func (r *replica) recordUnroutedImport(d *document, revision *model.Revision) {
+	isRouted := func(shown *model.Revision) bool { return !slices.Contains(d.unroutedImports, unroutedImport{shown, r}) }
+	if revision.Deleted && len(revision.Channels) == 0 && !slices.ContainsFunc(r.history.shown[d.index], isRouted) {
+		d.unroutedImports = append(d.unroutedImports, unroutedImport{revision, r})
+	}
 }
 
 type creation struct {
@@ -73,7 +88,7 @@ func (d *document) identifyRevision(revisionID string) *model.Revision {
 		}
 		// Only a node that has hidden or dropped the document gives a creation a branch id.
 		contentID := parseRevisionID(&model.Revision{ID: computeRevisionID(nil, c.content)})
-		if productdocument.IsBranchID(revisionID, contentID) && (c.author.mayHaveExported(d) || slices.ContainsFunc(c.author.subscriptions, d.CanLeave)) {
+		if productdocument.IsBranchID(revisionID, contentID) && slices.ContainsFunc(d.Revisions, func(r *model.Revision) bool { return c.author.canDrop(d, r) }) {
 			d.creations = slices.Delete(d.creations, index, index+1)
 			revision := d.AddAttempt(revisionID, nil, c.content)
 			d.authors[revision] = append(d.authors[revision], c.author)
@@ -111,8 +126,7 @@ func (d *document) hasCreationOutside(subscription []string) bool {
 // canDrop reports whether one of the replica's subscriptions permits it to drop a state that holds revision.
 func (r *replica) canDrop(d *document, revision *model.Revision) bool {
 	return r.mayHaveDiscarded(d, revision) || slices.ContainsFunc(r.subscriptions, func(subscription []string) bool {
-		// A stock peer's tombstone can reach a node that lacks the document, where it has no channel.
-		isUnrouted := subscription != nil && revision.IsImported && revision.Deleted && len(revision.Channels) == 0 && slices.Contains(d.authors[revision], r)
+		isUnrouted := subscription != nil && slices.Contains(d.unroutedImports, unroutedImport{revision, r})
 		return d.hasCreationOutside(subscription) || (isUnrouted || d.CanLeave(subscription)) && d.mayLeaveWith(revision, subscription)
 	})
 }

@@ -97,8 +97,9 @@ func (p *process) findRetainedEdit(d *document, dropped model.Frontier) *model.R
 }
 
 // checkReleased requires that a converged node has dropped what it hid, unless it may have to retain it.
+// No hub holds a document with missing content whole; checkMissingContent requires a cause for that.
 func (f *fleet) checkReleased(r *replica, d *document, o *observation) error {
-	if o.hiddenLeaves != nil && f.configuration.HubCount > 1 && !f.configuration.HasBaseProtocolNodes {
+	if o.hiddenLeaves != nil && f.configuration.HubCount > 1 && !f.configuration.HasBaseProtocolNodes && !o.isIncompleteOnHub {
 		return fmt.Errorf("%s: %s still keeps the hidden leaves %v", d.ID, r.name, o.hiddenLeaves)
 	}
 	return nil

@@ -26,6 +26,8 @@ type observation struct {
 	assignmentNumber            uint64
 	assignment                  revtree.Assignment
 	versionVector               revtree.VersionVector
+	// isIncompleteOnHub is set by observeFleet for a hidden document whose content the first hub reports as missing.
+	isIncompleteOnHub bool
 }
 
 // listStoredLeaves returns the leaves that the node keeps, whether or not it shows them.

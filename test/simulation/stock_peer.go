@@ -85,6 +85,7 @@ func (p *process) importRevisions(d *document, random *rand.Rand, revisions ...*
 		for _, revision := range revisions {
 			revision.AttemptCount++
 			revision.IsImported = true
+			p.recordUnroutedImport(d, revision)
 			d.authors[revision] = append(d.authors[revision], p.replica)
 		}
 	}) {
