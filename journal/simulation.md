@@ -426,3 +426,4 @@ tombstone counts as unrouted only if the node had shown no routed revision. A br
 |---|---|---|
 | 125008291, 124006096 | The depot deleted one of two live leaves, which resolves a conflict and opens no delete conflict | The check applies if the depot's tombstone left no live leaf |
 | 123002880 | A tablet kept a hidden order whose photo had been lost with a hub's disk, so that no hub held it whole | A node need not drop a document whose content the hub reports as missing |
+| 130005357 | The callback of a cancelled session was still in a preemption of 16 ms, which the simulation had injected, when the run ended | The run waits for the longest preemption before it looks for leaked goroutines |
