@@ -146,9 +146,11 @@ func (l *link) listSessionsLocked() (recorders []*uploadRecorder) {
 }
 
 // withdrawReplacedSessionsLocked ends the Replicas of the earlier epochs of peer, whose connections may not have timed out yet.
+// A delayed Hello of an epoch that a session's server has succeeded ends nothing: an idle session would not repeat its report.
 func (l *link) withdrawReplacedSessionsLocked(peer *protocol.Hello) {
+	isPeerEpoch := func(epoch protocol.Epoch) bool { return epoch.ID == peer.GetCurrentEpochID() }
 	for _, r := range l.listSessionsLocked() {
-		if r.peer.Name == peer.Name && r.epoch != peer.GetCurrentEpochID() {
+		if r.peer.Name == peer.Name && !slices.ContainsFunc(r.peer.Epochs, isPeerEpoch) {
 			r.replicas = protocol.Replicas{}
 		}
 	}

@@ -134,3 +134,16 @@ func TestTruncatedListsProveNoReplicas(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnUnknownEpochWithdrawsReplicas(t *testing.T) {
+	for epochID, expectedSequence := range map[uint64]uint64{1: 5, 2: 5, 3: 0} {
+		session := &peerSession{uploadRecorder: uploadRecorder{
+			peer: &protocol.Hello{Name: "hub", Epochs: []protocol.Epoch{{ID: 1}, {ID: 2}}}, epoch: 2, replicas: protocol.Replicas{Sequence: 5},
+		}}
+		l := &link{peerSessions: map[uint64][]*peerSession{2: {session}}}
+		l.withdrawReplacedSessionsLocked(&protocol.Hello{Name: "hub", Epochs: []protocol.Epoch{{ID: epochID}}})
+		if session.replicas.Sequence != expectedSequence {
+			t.Errorf("after a Hello of epoch %d, Sequence = %d, expected %d", epochID, session.replicas.Sequence, expectedSequence)
+		}
+	}
+}
