@@ -15,3 +15,7 @@ Recognizing the session id was rejected, since the backup may precede the sessio
 
 **Left.** An idle push of PouchDB or CouchDB resends nothing until its next write or restart, since the server never hears from it. It holds no request open, so no answer can reach it; in a `sync`, a failure of the pull
 restarts only the pull, or ends both for good. The writes stay on the device. `TestIdlePouchDBPushResendsLostWrites` is expected to fail.
+
+A prototype failed the pull of a live `sync` of PouchDB 9.0.0: after 503 only the pull restarted, and after 401 both directions ended. Neither resent anything.
+A pulled revision does wake the push, so a `sync` resends at the next change in its channels. The server could invent such a revision, but every app would
+store and see that document, and a push without a pull would still not get it. That was not built.
