@@ -19,6 +19,10 @@ refused, so a sync would delete those from peers.
 **Removed lines.** A fingerprint says only that an id had a descendant, which is true without the other lines. So the import now always keeps the fingerprints, and
 only the version vector waits for every leaf. Test: `TestImportOfAPartialHistorySupersedesPrunedRevisions`. Bug 195 has three further triggers.
 
-**Left.** An export of 0.3.0 or earlier has neither, so nothing can tell its pruned revision from a new branch. After the removal of a line, a device that may only read
-keeps its pruned revision, since it never offers it: `TestPartialImportSupersedesTheCopyOfADeviceThatOnlyPulls` is expected to fail. A version vector that is capped below
-the dots of the absent leaves was rejected on paper: it helps only if the device's copy is older than all of them.
+**A device that may only read** cannot push its pruned revision, so the server's fingerprints never met it. A subscriber without edits of its own now requests them, as a hub does,
+if a merge would keep a leaf below the start of a new path. Test: `TestPartialImportSupersedesTheCopyOfADeviceThatOnlyPulls`, which now syncs real nodes.
+Its syncs also failed for good, because its version vector has writers that the import lacks. A reader's push of exactly the server's leaves is no longer refused.
+Cost: that document travels twice, with its fingerprints. A conflict with the device's own offline edit requests nothing.
+
+**Left.** An export of 0.3.0 or earlier has no ancestry, and a user's import applies none, so nothing can tell its pruned revision from a new branch:
+`TestImportWithoutAncestrySupersedesAPrunedRevision` is expected to fail. A depot has the fingerprints only if it held a pruned revision too, so a reader behind a new depot keeps its copy.

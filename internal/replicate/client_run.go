@@ -74,7 +74,7 @@ func (c *Client) RunOnce(ctx context.Context) (Result, error) {
 	}
 }
 
-// runOneShotSession repeats the session if the server has discarded a pushed leaf, so that this node discards it too.
+// runOneShotSession repeats the session if the server has discarded a pushed leaf or reassigned its document, so that this node no longer shows it.
 func (c *Client) runOneShotSession(ctx context.Context, dial dialResult, options ClientOptions) (Result, error) {
 	result, err := c.runSession(ctx, dial, options)
 	if err != nil || !result.Push.hasSupersededLeaf {

@@ -3,6 +3,7 @@ package replicate
 import (
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/store"
+	"slices"
 )
 
 // checkpointer moves the checkpoint of a pull, and counts what the session has merged.
@@ -60,13 +61,19 @@ func (c *checkpointer) countChanges(results []store.MergeResult) {
 			c.position.ChangedCount++
 			c.isReportStale = true
 		}
-		if results[i].HasSupersededLeaf {
+		if results[i].HasSupersededLeaf || c.isOutsideSubscription(results[i].ConflictChannels) {
 			c.position.HasSupersededLeaf, c.isReportStale = true, true
 		}
 	}
 	if c.position.ChangedCount > 0 {
 		c.hasAdvanced.Store(true)
 	}
+}
+
+// isOutsideSubscription tells that channels is not nil, and that the peer hides a document with them after its next pull.
+func (s *session) isOutsideSubscription(channels []string) bool {
+	return channels != nil && s.servesSubscriber() && s.local.SentChannels != nil &&
+		!slices.ContainsFunc(channels, func(channel string) bool { return includesChannel(s.local.SentChannels, channel) })
 }
 
 // isBacklogFull tells that too many documents are in transfer. Every session gets a window of pages

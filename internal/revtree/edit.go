@@ -30,6 +30,8 @@ type Options struct {
 	// contents. It sets the Body of leaf, and returns a hash of its id and content. If it cannot
 	// supply the body of a received leaf, Admit must fail.
 	LoadContent func(leaf *Leaf, isReceived bool) (contentHash [16]byte, err error)
+	// ExceedsFloat64, if set, reports whether body has a number that a JavaScript peer would round.
+	ExceedsFloat64 func(body []byte) bool
 	// VerifyID, if set, reports whether the id of a leaf that a transfer adds is the hash of its content.
 	// parent is zero if it is unknown. A leaf that fails gets a dot of this node as well, so that
 	// it is compared with every version that entered the fleet elsewhere.
@@ -40,6 +42,8 @@ type Options struct {
 	// RequiresFingerprints, with WasPruned, refuses a transfer that leaves a gap in the known ids and has no
 	// fingerprints. Those that it has discard local leaves, and are passed to OnPrune.
 	RequiresFingerprints bool
+	// ToleratesGaps limits that refusal to a gap that may contain a local leaf.
+	ToleratesGaps bool
 	// OnPrune, if set, receives the generation and fingerprint of each superseded
 	// id that leaves a path. Another path may still hold that id.
 	OnPrune func(generation, fingerprint uint64)

@@ -75,6 +75,14 @@ func (m *merger) markPrunedBySender() {
 	})
 }
 
+// listUnsharedCandidates returns the local leaves that the sender may lack.
+func (m *merger) listUnsharedCandidates() []*branch {
+	if m.difference != nil {
+		return m.difference.unsharedBranches
+	}
+	return m.state.branches
+}
+
 // lacksFingerprints reports whether the path of an added leaf starts above ids that this node has never seen.
 // Unless revs_limit is 1, a leaf without a path is usually an imported one, whose sender has not seen them either.
 func (m *merger) lacksFingerprints() bool {
@@ -87,6 +95,12 @@ func (m *merger) lacksFingerprints() bool {
 			continue
 		}
 		root := b.getPath().getRoot()
+		mayBePruned := func(local *branch) bool {
+			return local.outcome == outcomeUndecided && local.ID.generation < root.generation
+		}
+		if m.options.ToleratesGaps && !slices.ContainsFunc(m.listUnsharedCandidates(), mayBePruned) {
+			continue
+		}
 		isParent := func(local *branch) bool { return local.isRemoved() && local.ID.generation+1 == root.generation }
 		// A losing tombstone starts on the path of another leaf, which is checked instead.
 		isFork := b.Deleted && index > 0 && m.incoming[0].getPath().hasAncestor(root)

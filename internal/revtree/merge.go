@@ -285,11 +285,7 @@ func (m *merger) decideLocal() {
 	if m.isWrite {
 		return
 	}
-	candidates := []*branch(m.state.branches)
-	if m.difference != nil {
-		candidates = m.difference.unsharedBranches
-	}
-	for _, b := range candidates {
+	for _, b := range m.listUnsharedCandidates() {
 		if b.outcome == outcomeUndecided {
 			if decision := m.decideByCoverage(b.Dots, true); decision != outcomeUndecided {
 				m.setLocalOutcome(b, decision)

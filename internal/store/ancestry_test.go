@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/revtree"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -149,20 +148,6 @@ func TestLaterExportDecidesTheDeleteConflictOfItsOwnLeaves(t *testing.T) {
 	target.put("order", "own", "crew")
 	target.importEdits(deletion)
 	target.requireDeleteConflict("order", true)
-}
-
-func TestPartialImportSupersedesTheCopyOfADeviceThatOnlyPulls(t *testing.T) {
-	knownbug.ExpectFailure(t, 172, "leaves of a tablet that only pulls")
-	source, target, tablet := newFingerprintFixture(t, 0), newFingerprintFixture(t, 0), newFingerprintFixture(t, -1)
-	source.put("order", "first", "crew")
-	copyDocument(t, source.Handle, tablet.Handle, "order", true)
-	for index := range 30 {
-		source.put("order", fmt.Sprint(index), "crew")
-	}
-	source.apply(newPathEdit(t, "order", "branch", 2, 1, "crew"))
-	target.importEdits(source.exportEdits("order")[:1])
-	copyDocument(t, target.Handle, tablet.Handle, "order", true)
-	requireEqual(t, "leaves of a tablet that only pulls", tablet.getLeaves("order"), target.getLeaves("order"))
 }
 
 func TestImportedTombstoneIsKnownToAnOfflineResolution(t *testing.T) {

@@ -131,10 +131,12 @@ func (h *Handle) checkCoverage(incoming *Incoming) (isCovered, needsMerge bool) 
 			return err
 		}
 		required := transfer.VersionVector()
-		if !h.access.WriteAll && len(h.write) == 0 {
+		isReadOnly := !h.access.WriteAll && len(h.write) == 0
+		if isReadOnly {
 			required = transfer.ListWriterEntries() // The sender has only derived the others; see listRequiredEntries.
 		}
-		isCovered = len(required) > 0 && versionVector.Proves(incoming.ID, required)
+		// After an import without a version vector, a reader has entries that no node can bring here.
+		isCovered = len(required) > 0 && versionVector.Proves(incoming.ID, required) || isReadOnly && pointer.IsHeld() && transfer.HasLeavesOf(state)
 		needsMerge = isCovered && pointer.IsHeld() && (transfer.SupersedesLeaf(state) || transfer.DiffersOnlyInHistory(state))
 		return nil
 	})

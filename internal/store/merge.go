@@ -111,7 +111,11 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 		return admitter.admitReceivedLeaves(added, batch.FromUpstream, includesHeldBlobs)
 	})
 	options.LoadContent, options.RepeatsSketch = admitter.loadContent, !batch.FromUpstream
-	options.RequiresFingerprints = batch.RequiresFingerprints && (h.isTrusted() || h.access.Tier != TierDevice)
+	options.ExceedsFloat64 = document.ExceedsFloat64
+	// A node with edits of its own pushes its leaves, and the sender then consults the fingerprints itself.
+	options.ToleratesGaps = !t.database.isHub()
+	options.RequiresFingerprints = batch.RequiresFingerprints && (h.isTrusted() || h.access.Tier != TierDevice) &&
+		(!options.ToleratesGaps || batch.FromUpstream && c.isPulledOnly())
 	// A node that only forwards the document leaves this to its upstream: it would drop its dot with
 	// the state, and add another at the sender's next push.
 	if !h.trustsLeaves() && len(removedVersionVector) == 0 && t.isInSubscription(c, transfer) {
@@ -156,6 +160,9 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 		c.hasOwnEdit, c.isFromClient, c.isHidden = true, true, residency.StaysRemoved(c.state, removedVersionVector)
 	}
 	result.Changed, result.HasSupersededLeaf = merged.Changed, merged.HasSupersededLeaf
+	if merged.Changed && !batch.FromUpstream && c.state.LeafCount() > 1 {
+		result.ConflictChannels = append([]string{}, c.state.CurrentChannels()...)
+	}
 	if (merged.Changed || c.refetch.action == refetchEndDispute) && c.state.Digest() == transfer.Digest() {
 		c.origin = batch.Origin
 	} else if merged.Changed && options.VerifyID != nil && transfer.HasLeavesOf(c.state) {

@@ -270,6 +270,8 @@ type MergeResult struct {
 	Changed, Dropped bool
 	// HasSupersededLeaf is that of revtree.Result.
 	HasSupersededLeaf bool
+	// ConflictChannels has the current channels if a client has changed a document that has several leaves, and is otherwise nil.
+	ConflictChannels []string
 	// If IsIncomplete is set, nothing was stored. The caller stages what is missing, which may be
 	// nothing, and requests the document again with VersionVector as the staged version vector.
 	IsIncomplete  bool
