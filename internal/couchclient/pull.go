@@ -17,6 +17,7 @@ import (
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/selector"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -33,6 +34,8 @@ type puller struct {
 	witness      *feedWitness
 	// channels is nil, or a live leaf must name one of them. A feed may list leaves that its filter does not match.
 	channels []string
+	// matchSelector is nil, or applies the selector to a revision that the feed has not listed.
+	matchSelector func(ctx context.Context, revision []byte) (bool, error)
 	// unmatchedChanges holds the revisions, by document id, that only one reader of the feed has returned.
 	unmatchedChanges map[string][]string
 }
@@ -51,7 +54,7 @@ func newPuller(options *Options, remote *remoteDatabase, witness *feedWitness, w
 		}
 		// Inside $and, CouchDB matches nothing with an empty selector.
 		if selector = selector.Clone(); selector.Compact() == nil && string(selector) != "{}" {
-			conditions = append(conditions, selector)
+			conditions, p.matchSelector = append(conditions, selector), compileMatcher(selector)
 		}
 	}
 	if len(options.Channels) > 0 {
@@ -74,6 +77,14 @@ func newPuller(options *Options, remote *remoteDatabase, witness *feedWitness, w
 	return p, nil
 }
 
+// compileMatcher matches nothing if only the server can evaluate text. The feed lists every match later.
+func compileMatcher(text []byte) func(context.Context, []byte) (bool, error) {
+	if parsed, err := selector.Parse(text); err == nil {
+		return parsed.MatchesContext
+	}
+	return func(context.Context, []byte) (bool, error) { return false, nil }
+}
+
 // revisionReference is one entry of a _bulk_get request. Without Revision, the answer includes the winner.
 type revisionReference struct {
 	ID       string `json:"id"`
@@ -86,8 +97,11 @@ func (p *puller) copyPage(ctx context.Context, source page, result *pageResult) 
 		return err
 	}
 	var batch []document.Parsed
-	batchBytes := 0
+	batchBytes, hasUnlistedTombstone := 0, false
 	storeBatch := func() error {
+		if p.filterName != "_selector" && !hasUnlistedTombstone {
+			return p.storeRevisions(ctx, batch, result)
+		}
 		revisions, err := p.omitResolutionTombstones(ctx, batch, result)
 		if err != nil {
 			return err
@@ -112,6 +126,14 @@ func (p *puller) copyPage(ctx context.Context, source page, result *pageResult) 
 		}
 		if p.channels != nil && !parsed.Deleted && !slices.ContainsFunc(parsed.Channels, func(channel string) bool { return slices.Contains(p.channels, channel) }) {
 			return nil
+		}
+		if parsed.Revision.String() != reference.Revision {
+			if p.matchSelector != nil {
+				if isMatch, err := p.matchSelector(ctx, data); !isMatch {
+					return err
+				}
+			}
+			hasUnlistedTombstone = hasUnlistedTombstone || parsed.Deleted
 		}
 		batch = append(batch, parsed)
 		batchBytes += len(data)

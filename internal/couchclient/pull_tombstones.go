@@ -14,11 +14,8 @@ import (
 )
 
 // omitResolutionTombstones removes from batch the tombstones that would delete a document which is live at the source,
-// outside the channels or the selector. A feed that passes the live leaf, or its deletion, lists them again.
+// outside the channels, the selector or the page. A feed that passes the live leaf, or its deletion, lists them again.
 func (p *puller) omitResolutionTombstones(ctx context.Context, batch []document.Parsed, result *pageResult) ([]document.Parsed, error) {
-	if p.filterName != "_selector" {
-		return batch, nil
-	}
 	hasLiveLeaf, deletedRevisions := map[string]bool{}, map[string][]revtree.RevisionID{}
 	for _, revision := range batch {
 		hasLiveLeaf[revision.ID] = hasLiveLeaf[revision.ID] || !revision.Deleted

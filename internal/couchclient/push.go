@@ -256,6 +256,10 @@ func (p *pusher) listLeaves(source page, result *pageResult) (map[string][]strin
 func (p *pusher) readRevisions(ctx context.Context, id string, present map[string]bool, targetLeaves []string, visit func(*outgoingRevision) (more bool)) (complete bool, err error) {
 	complete = true
 	err = p.viewDocument(id, func(stored *store.Document) error {
+		// The document may have left the channels since the feed listed it.
+		if p.channels != nil && !slices.ContainsFunc(stored.State.CurrentChannels(), func(channel string) bool { return slices.Contains(p.channels, channel) }) {
+			return nil
+		}
 		liveLeafCount := 0
 		for _, leaf := range stored.State.Leaves() { // the live ones first
 			name := leaf.ID.String()

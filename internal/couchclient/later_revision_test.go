@@ -1,0 +1,74 @@
+package couchclient_test
+
+import (
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/portmere/coppice/internal/couchclient"
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/require"
+)
+
+func TestPullCopiesNoLaterTombstoneWithoutItsWinner(t *testing.T) {
+	f := newFixture(t, false)
+	root := writeEdits(t, f.source, store.Edit{ID: "order", Body: []byte(`{}`)})
+	f.replicate()
+	listed := writeEdits(t, f.source, store.Edit{ID: "order", Parent: root, Body: []byte(`{"loses":true}`)})
+	resolveConflict := sync.OnceFunc(func() {
+		writeEdits(t, f.source, store.Edit{ID: "order", Path: []revtree.RevisionID{revtree.NewHashedRevisionID(2, [16]byte{1}), root}, Body: []byte(`{}`)})
+		writeEdits(t, f.source, store.Edit{ID: "order", Parent: listed, Deleted: true})
+	})
+	f.setInterceptor(func(_ http.ResponseWriter, r *http.Request, _ http.Handler) bool {
+		if strings.HasSuffix(r.URL.Path, "_bulk_get") {
+			resolveConflict()
+		}
+		return false
+	})
+	for range 2 {
+		f.replicate()
+		requireLiveWithoutConflict(t, f.target)
+	}
+	f.requireConverged()
+}
+
+func TestRetryAppliesTheFilterToALaterRevision(t *testing.T) {
+	forEachDirection(t, func(t *testing.T, f *fixture) {
+		options := f.buildOptions()
+		if f.push {
+			options.Channels = []string{"north"}
+		} else {
+			options.Selector = []byte(`{"channels":["north"]}`)
+		}
+		writeChannel := func(id string, parent revtree.RevisionID, channel string) revtree.RevisionID {
+			photo := storeAttachment(t, f.source, "photo", []byte("pixels"))
+			return writeEdits(t, f.source, store.Edit{
+				ID: id, Parent: parent, Body: []byte(`{"channels":["` + channel + `"]}`), Channels: []string{channel}, Attachments: []revtree.Attachment{photo},
+			})
+		}
+		kept, moved := writeChannel("kept", revtree.RevisionID{}, "north"), writeChannel("moved", revtree.RevisionID{}, "north")
+		f.setInterceptor(func(w http.ResponseWriter, r *http.Request, _ http.Handler) bool {
+			isRefused := strings.Contains(r.URL.Path, "/kept") || strings.Contains(r.URL.Path, "/moved")
+			if isRefused {
+				w.WriteHeader(map[bool]int{true: http.StatusRequestEntityTooLarge, false: http.StatusNotFound}[f.push])
+			}
+			return isRefused
+		})
+		if result, err := couchclient.Replicate(t.Context(), options); err != nil || len(result.Failures) != 2 {
+			t.Fatalf("Replicate() = %+v, %v, expected 2 failures", result, err)
+		}
+		f.setInterceptor(nil)
+		writeChannel("kept", kept, "north")
+		writeChannel("moved", moved, "south")
+		_, err := couchclient.Replicate(t.Context(), options)
+		require.NoError(t, err)
+		require.NoError(t, f.target.ViewMany([]string{"kept", "moved"}, func(index int, d *store.Document) error {
+			if isCopied := d != nil; isCopied != (index == 0) {
+				t.Errorf("document %d is copied: %t, expected only the first", index, isCopied)
+			}
+			return nil
+		}))
+	})
+}
