@@ -312,11 +312,11 @@ func (b *bulkRequest) listFailedWinners() store.FailedWinners {
 	return failed
 }
 
-// writeBranches repeats as new branches the creations that conflict with a document that was reassigned away
-// from the writer. RxDB sends its offline edit like that, and retries without end after a conflict that it cannot read.
+// writeBranches repeats as new branches the creations that conflict with a document that the writer may no
+// longer read. RxDB sends its offline edit like that, and retries without end after a conflict that it cannot read.
 func (b *bulkRequest) writeBranches(written []*bulkEntry) {
 	for _, entry := range written {
-		if !errors.Is(entry.result.Err, store.ErrConflict) {
+		if !errors.Is(entry.result.Err, store.ErrConflict) && !errors.Is(entry.result.Err, store.ErrForbidden) {
 			continue
 		}
 		if revision, err := b.writer.handle.WriteBranch(entry.edit); !errors.Is(err, store.ErrConflict) {

@@ -7,8 +7,8 @@ import (
 	"github.com/portmere/coppice/internal/revtree"
 )
 
-// WriteBranch durably stores edit, which creates a document, as a new branch if the document has left the channels
-// that h reads. Such a writer can read no parent, so a conflict would never end. Otherwise it returns ErrConflict.
+// WriteBranch durably stores edit, which creates a document, as a new branch if h could once read the document and
+// no longer can. Such a writer can read no parent, so a conflict would never end. Otherwise it returns ErrConflict.
 // A deletion opens a delete conflict.
 func (h *Handle) WriteBranch(edit Edit) (revision revtree.RevisionID, err error) {
 	if h.isTrusted() || !edit.Parent.IsZero() || edit.Path != nil || len(edit.AttachmentStubs) > 0 {
@@ -17,8 +17,8 @@ func (h *Handle) WriteBranch(edit Edit) (revision revtree.RevisionID, err error)
 	var point durabilityPoint
 	err = h.database.update([]string{edit.ID}, &point, func(t *transaction) error {
 		c := t.byID[edit.ID]
-		if h.isReader(c) || !h.read.MeetsHistory(c.previous.Channels) {
-			return ErrConflict
+		if wasReader, err := h.hasBeenReadable(&c.previous); err != nil || !wasReader || h.isReader(c) {
+			return cmp.Or(err, ErrConflict)
 		}
 		if err := t.load(c); err != nil || c.loadError != nil {
 			return cmp.Or(err, c.loadError)

@@ -1,0 +1,15 @@
+# Bug 242: RxDB's push stalled after a credential was replaced
+
+**Found by** the tester of the APIs. A device with an offline edit moved to another crew. RxDB repeated the `forbidden` batch without end, so later documents did not arrive either.
+
+**Cause.** RxDB sends an edit of a document that it cannot read as a creation. That became a branch only if the present grants met the document's history.
+
+**Fix.** Former grants count too. The edit is a conflict, because its parent is unknown.
+
+**Tests.** `TestFormerGrantsAllowABranchWithoutAParent`.
+
+**Cost.** Any `_bulk_docs` of that credential can add such a branch for 30 days, as one with `new_edits=false` already could.
+
+**Left.** An offline creation in a former channel is still refused, and so is an edit in a channel that the device may now only read:
+`TestFormerGrantsAllowAnOfflineCreationWithoutARevision` is expected to fail. RxDB's request for either equals that of an application which writes after the replacement,
+and the removal of the grant must refuse that one.
