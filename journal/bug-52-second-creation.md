@@ -43,5 +43,10 @@ A depot of 0.3.0 or earlier can join the two before the hub sees them. A leaf in
 ancestors on a path or in its fingerprints. That depot's own move after more than `revs_limit` offline edits is then overruled, which keeps the document from strangers.
 Only the scenario shows this case: with real 0.2.0 and 0.3.0 depots on a link, the hub kept its channels before the change too.
 
-**Left.** A depot that gets the hub's document by a `_replicate`, and not through its link, unites the creations as a hub would. Both crews keep the order. No fix was tried.
-The scenarios `creations_united_by_depot` and `creations_united_by_old_depot` are expected to fail.
+**Ad hoc sessions.** A `_replicate` has an administrator's authority, so its receiver united the creations as two hubs do, whether it copied to a depot or from one.
+The roles of the two ends now decide, as on a link. A depot of 0.3.0 still unites them and records that as a move. A hub overrules it if the added channels were never current, and only leaves of another creation name them.
+The last four scenarios and the model's two workloads with ad hoc sessions show that. With real processes, a depot of this release, of 0.3.0 and of 0.2.0 left the order with both crews before, and with one after.
+
+The first attempt treated every depot as a reader. In model seed 895, two hubs that could not reach each other then overruled each other without end through one depot's continuous sessions.
+A depot with an administrator's authority that has seen the hub's assignment therefore still counts as a hub.
+Cost: a stock peer's unrelated root in a new channel adds no channel if it enters through a depot of an earlier release.

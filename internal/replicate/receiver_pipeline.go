@@ -149,6 +149,7 @@ func (s *session) newMergeBatch() store.MergeBatch {
 		RequiresFingerprints: s.canRequestFingerprints(),
 		LeavesAttachments:    s.options.OnDemand && s.hasCapability(protocol.CapabilityOnDemand),
 		FromDepot:            s.peer.Role == depotRole,
+		FromHub:              s.peer.Role == "hub",
 		FromOldDevice:        s.peer.Role == tabletRole && !s.peer.Capabilities.Has(protocol.CapabilityChanges),
 		FromOldServer:        s.peer.Role != tabletRole && !s.peer.Capabilities.Has(protocol.CapabilityChanges),
 	}

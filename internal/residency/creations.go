@@ -35,9 +35,26 @@ func listRelatedLeaves(state *revtree.State, transfer *revtree.Transfer, link Li
 	})
 }
 
+// getCreationAuthority returns the Sender that decides between two creations. An ad hoc session has an administrator's
+// authority whoever has created the document, so the roles of its ends decide as on a link.
+func (m *Merge) getCreationAuthority(link Link) Sender {
+	switch {
+	case link.Sender != SenderHub:
+		return link.Sender
+	case link.IsHub && (!link.IsSenderDepot || m.hasSeenDecision()):
+		// A depot that contradicts this hub follows another one, and the two would overrule each other through it without end.
+		return SenderHub
+	case link.IsSenderHub:
+		return SenderUpstream
+	default:
+		return SenderReader
+	}
+}
+
 // decideCreations sets m.creations and m.creationChannels.
 func (m *Merge) decideCreations(state *revtree.State, link Link) {
-	if m.isRelated && (lacksAllChannels(state) || m.hasDecidedBefore(link) || !m.routesOtherCreation(state, link.Sender)) {
+	link.Sender = m.getCreationAuthority(link)
+	if m.isRelated && (lacksAllChannels(state) || m.hasDecidedBefore(link) || !m.routesOtherCreation(state, link.Sender) && !m.hasUnitedCreations(state, link)) {
 		return
 	}
 	// Without a hub on the link, a state that has passed through one, or has the later move, is the likelier first creation.
@@ -71,9 +88,13 @@ func (m *Merge) hasDecidedBefore(link Link) bool {
 	case link.Sender == SenderUpstream:
 		return link.IsSenderDepot && containsAll(m.history, m.received.Channels)
 	default:
-		return link.IsSenderDepot && containsAll(m.received.history, m.currentChannels) ||
-			m.stored.Number > 0 && m.received.versionVector.IncludesAssignment(m.stored.Assignment)
+		return link.IsSenderDepot && containsAll(m.received.history, m.currentChannels) || m.hasSeenDecision()
 	}
+}
+
+// hasSeenDecision reports whether the stored state has an assignment that the sender has merged.
+func (m *Merge) hasSeenDecision() bool {
+	return m.stored.Number > 0 && m.received.versionVector.IncludesAssignment(m.stored.Assignment)
 }
 
 // routesOtherCreation reports whether the sender's channels are those of another creation than the stored ones,
@@ -110,6 +131,19 @@ func (m *Merge) routesOtherCreation(state *revtree.State, sender Sender) bool {
 	}
 }
 
+// hasUnitedCreations reports whether a depot of an earlier release has assigned the current channels together with
+// channels that were never current here, and that only the leaves of another creation name.
+func (m *Merge) hasUnitedCreations(state *revtree.State, link Link) bool {
+	if !link.IsEarlierRelease || !link.IsSenderDepot || !link.IsHub || !containsAll(m.received.Channels, m.currentChannels) ||
+		m.received.versionVector.GetHubMoveNumber() > m.stored.versionVector.GetHubMoveNumber() {
+		return false
+	}
+	added := revtree.SubtractChannels(m.received.Channels, m.currentChannels)
+	_, hasLeaf := listChannelsWithin(slices.Collect(m.transfer.Leaves()), added)
+	_, hasRelatedLeaf := listChannelsWithin(m.relatedLeaves, added)
+	return hasLeaf && !m.stored.hasHeldAny(added) && (!hasRelatedLeaf || m.hasDistinctRootsWithin(state, added))
+}
+
 // hasMovedStoredLeaves reports whether the sender has extended every leaf that routes state, and none of its leaves is a new tombstone or within the current channels.
 func (m *Merge) hasMovedStoredLeaves(state *revtree.State) bool {
 	_, hasLeaf := listChannelsWithin(slices.Collect(m.transfer.Leaves()), m.currentChannels)
@@ -122,11 +156,13 @@ func (m *Merge) hasMovedStoredLeaves(state *revtree.State) bool {
 // hasDistinctRoots reports whether the paths prove that the leaves which route the two sides share no first revision.
 func (m *Merge) hasDistinctRoots(state *revtree.State) bool {
 	// A document can be routed by a later root, and then still has the channel of the first without an entry.
-	if slices.ContainsFunc(m.history, func(channel string) bool {
+	return !slices.ContainsFunc(m.history, func(channel string) bool {
 		return m.stored.getChannelOrder(channel) == 1 && m.received.getChannelOrder(channel) == 1
-	}) {
-		return false
-	}
+	}) && m.hasDistinctRootsWithin(state, m.received.Channels)
+}
+
+// hasDistinctRootsWithin compares the leaves that route state with the sender's leaves within receivedChannels.
+func (m *Merge) hasDistinctRootsWithin(state *revtree.State, receivedChannels []string) bool {
 	listRoots := func(leaves []*revtree.Leaf, channels []string) (roots []revtree.RevisionID) {
 		for _, leaf := range leaves {
 			if !leaf.Deleted && containsAll(channels, leaf.Channels) {
@@ -135,7 +171,7 @@ func (m *Merge) hasDistinctRoots(state *revtree.State) bool {
 		}
 		return roots
 	}
-	storedRoots, receivedRoots := listRoots(state.Leaves(), m.currentChannels), listRoots(slices.Collect(m.transfer.Leaves()), m.received.Channels)
+	storedRoots, receivedRoots := listRoots(state.Leaves(), m.currentChannels), listRoots(slices.Collect(m.transfer.Leaves()), receivedChannels)
 	if len(storedRoots) == 0 {
 		storedRoots = append(storedRoots, state.FindRoot(m.transfer, m.winner))
 	}

@@ -35,9 +35,9 @@ type Link struct {
 	IsEarlierRelease bool
 	// IsHub is set if the receiver is a hub.
 	IsHub bool
-	// IsSenderDepot is set if the sender is a depot, whether it is the client or the upstream.
-	IsSenderDepot bool
-	// IsLocalCreation is set if no upstream has sent the receiver any of its state.
+	// IsSenderDepot and IsSenderHub give the sender's role, whether it is the client or the upstream.
+	IsSenderDepot, IsSenderHub bool
+	// IsLocalCreation is set if no upstream or hub has sent the receiver any of its state.
 	IsLocalCreation bool
 	// WasPruned is revtree.Options.WasPruned.
 	WasPruned func(revtree.RevisionID) bool

@@ -90,6 +90,8 @@ type modelFleet struct {
 	trace                        []string
 	violation                    error
 	hasLostDisk, hasAttestations bool
+	// hasAdHocSessions replaces a third of the random syncs with a _replicate.
+	hasAdHocSessions bool
 	// needsTombstones is set until the first write has made the document wide.
 	needsTombstones bool
 	// secretLeaves maps the reassignment and each revision after it to its author. Only tablets of secretChannel may receive them.
@@ -223,6 +225,7 @@ func (f *modelFleet) mergeState(target, source *modelNode, sender Sender) error 
 	merge, err := BeginMerge(target.state, transfer, Link{
 		Sender: sender, IsOldDevice: source.isOld && source.role == roleTablet, IsHub: target.role == roleHub, IsSenderDepot: source.role == roleDepot,
 		IsOldServer: source.isOld && source.role != roleTablet, IsEarlierRelease: source.isOld, IsLocalCreation: !target.hasPulled,
+		IsSenderHub: source.role == roleHub,
 	})
 	if err != nil && !target.isOld {
 		return err
@@ -238,7 +241,7 @@ func (f *modelFleet) mergeState(target, source *modelNode, sender Sender) error 
 		return nil
 	}
 	location, origin := Visible, uint64(0)
-	target.hasPulled = target.hasPulled || sender == SenderUpstream
+	target.hasPulled = target.hasPulled || sender == SenderUpstream || source.role == roleHub
 	if sender != SenderUpstream && StaysRemoved(target.state, target.dropped) {
 		location = Hidden
 	}
@@ -348,10 +351,27 @@ func (f *modelFleet) listServers(n *modelNode, isSettled bool) []*modelNode {
 func (f *modelFleet) pickNode(nodes []*modelNode) *modelNode { return nodes[f.random.IntN(len(nodes))] }
 
 func (f *modelFleet) syncRandomly(n *modelNode) {
-	if server := f.pickNode(f.listServers(n, false)); f.random.IntN(2) == 0 {
-		f.pushChanges(n, server)
-	} else {
-		f.pullChanges(n, server)
+	f.syncOneDirection(n, f.pickNode(f.listServers(n, false)))
+}
+
+func (f *modelFleet) syncOneDirection(client, server *modelNode) {
+	isPush := f.random.IntN(2) == 0
+	switch isAdHoc := f.hasAdHocSessions && f.random.IntN(3) == 0; {
+	case isAdHoc && isPush:
+		f.replicateAdHoc(client, server)
+	case isAdHoc:
+		f.replicateAdHoc(server, client)
+	case isPush:
+		f.pushChanges(client, server)
+	default:
+		f.pullChanges(client, server)
+	}
+}
+
+// replicateAdHoc copies the state with an administrator's authority.
+func (f *modelFleet) replicateAdHoc(source, target *modelNode) {
+	if source.location == Visible {
+		_ = f.mergeState(target, source, SenderHub) // An administrator is never refused.
 	}
 }
 
@@ -412,6 +432,9 @@ func (f *modelFleet) runArbitraryHistory() {
 		}
 	}
 	f.checkDepotCycle()
+	if f.hasAdHocSessions {
+		f.checkAdHocCycle()
+	}
 	f.converge()
 }
 
@@ -426,6 +449,22 @@ func (f *modelFleet) checkDepotCycle() {
 	}
 	if len(f.trace) > eventCount {
 		f.reportViolation("the depots still change the state after %d rounds", roundCount)
+	}
+}
+
+// checkAdHocCycle requires that continuous ad hoc sessions between any three nodes stop changing the document.
+func (f *modelFleet) checkAdHocCycle() {
+	const roundCount = 10
+	first, second, third := f.pickNode(f.nodes), f.pickNode(f.nodes), f.pickNode(f.nodes)
+	var eventCount int
+	for range roundCount {
+		eventCount = len(f.trace)
+		for _, ends := range [][2]*modelNode{{first, second}, {second, first}, {second, third}, {third, second}} {
+			f.replicateAdHoc(ends[0], ends[1])
+		}
+	}
+	if len(f.trace) > eventCount {
+		f.reportViolation("ad hoc sessions still change the state after %d rounds", roundCount)
 	}
 }
 
@@ -543,7 +582,7 @@ func (f *modelFleet) runSecondCreation() {
 			f.secretLeaves[f.writeLeaf(hub, hub.state.Winner(), false, []string{"a"})] = hub
 		default:
 			server := f.pickNode(slices.DeleteFunc(slices.Clone(f.nodes[:2]), func(server *modelNode) bool { return server == n }))
-			[]func(client, server *modelNode){f.pushChanges, f.pullChanges}[f.random.IntN(2)](n, server)
+			f.syncOneDirection(n, server)
 		}
 	}
 	f.converge()
@@ -610,6 +649,14 @@ func TestRandomHistories(t *testing.T) {
 		"a carried deletion conflicts": (*modelFleet).runOnlyDeletion,
 		"the first creation holds":     (*modelFleet).runSecondCreation,
 		"a handover holds":             (*modelFleet).runHandover,
+		"ad hoc sessions converge": func(f *modelFleet) {
+			f.hasAdHocSessions = true
+			f.runArbitraryHistory()
+		},
+		"the first creation holds in ad hoc sessions": func(f *modelFleet) {
+			f.hasAdHocSessions = true
+			f.runSecondCreation()
+		},
 		"old servers converge": func(f *modelFleet) {
 			for _, n := range f.nodes[:4] {
 				n.isOld = f.random.IntN(2) == 0

@@ -142,14 +142,14 @@ func (s *scenario) mergeState(target, source string, sender Sender) error {
 	merge, err := BeginMerge(state, transfer, Link{
 		Sender: sender, IsOldDevice: strings.HasPrefix(source, "old-tablet"), WasPruned: options.WasPruned,
 		IsOldServer: strings.HasPrefix(source, "old-") && !strings.Contains(source, "tablet"),
-		IsHub:       strings.Contains(target, "hub"), IsSenderDepot: strings.Contains(source, "depot"),
+		IsHub:       strings.Contains(target, "hub"), IsSenderDepot: strings.Contains(source, "depot"), IsSenderHub: strings.Contains(source, "hub"),
 		IsEarlierRelease: strings.HasPrefix(source, "old-"), IsLocalCreation: !s.hasPulled[target],
 	})
 	if err != nil && !isOld {
 		return err
 	}
 	result, err := state.MergeTransfer(transfer, options)
-	s.hasPulled[target] = s.hasPulled[target] || result.Changed && sender == SenderUpstream
+	s.hasPulled[target] = s.hasPulled[target] || result.Changed && (sender == SenderUpstream || strings.Contains(source, "hub"))
 	if result.Changed && !isOld {
 		merge.Finish(state)
 	}
@@ -223,8 +223,6 @@ func TestOpenScenarios(t *testing.T) {
 		failure   string
 	}{
 		{"old_deletion_after_edit", 144, "expect hub a delete-conflict: actual [a]"},
-		{"creations_united_by_depot", 52, "expect hub a conflict: actual [a,c conflict]"},
-		{"creations_united_by_old_depot", 52, "expect hub a conflict: actual [a,c conflict]"},
 		{"restatement_without_rank", 61, "expect hub d conflict: actual [b conflict]"},
 		{"old_server_joined_conflict", 63, "expect hub b conflict: actual [a,b conflict]"},
 		{"old_server_return_after_unrecorded_revision", 67, "expect hub a conflict: actual [b conflict]"},

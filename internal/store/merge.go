@@ -153,7 +153,7 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 	admitter.writeMissingMarkers(!batch.FromUpstream && !batch.IsAbsenceUnconfirmed || t.database.isHub())
 	t.noteResult(c, merged)
 	if merged.Changed {
-		c.mergedBy, c.isFromUpstream = h, c.isFromUpstream || batch.FromUpstream
+		c.mergedBy, c.isFromUpstream = h, c.isFromUpstream || batch.FromUpstream || batch.FromHub && h.access.Tier == TierHub
 	}
 	if merged.Changed && !batch.FromUpstream {
 		// A client's stale copy does not make a removed document visible again.

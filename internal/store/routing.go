@@ -158,7 +158,7 @@ func (h *Handle) beginMerge(t *transaction, c *change, transfer *revtree.Transfe
 	}
 	merge, err := residency.BeginMerge(c.state, transfer, residency.Link{
 		Sender: sender, IsOldDevice: batch.FromOldDevice, IsHub: !h.database.isDownstream(), IsSenderDepot: batch.FromDepot,
-		IsEarlierRelease: h.hasEarlierReleaseSender, IsLocalCreation: c.isLocalCreation(),
+		IsSenderHub: batch.FromHub, IsEarlierRelease: h.hasEarlierReleaseSender, IsLocalCreation: c.isLocalCreation(),
 		IsOldServer: batch.FromOldServer, WasPruned: func(id revtree.RevisionID) bool { return t.wasPruned(c, id) },
 	})
 	if err != nil {

@@ -296,8 +296,8 @@ type MergeBatch struct {
 	RequiresFingerprints bool
 	// FromOldDevice and FromOldServer are residency.Link.IsOldDevice and IsOldServer.
 	FromOldDevice, FromOldServer bool
-	// FromDepot is residency.Link.IsSenderDepot.
-	FromDepot bool
+	// FromDepot and FromHub are residency.Link.IsSenderDepot and IsSenderHub. FromHub counts only with TierHub.
+	FromDepot, FromHub bool
 	// Unobtainable lists content for which an upstream or DownloadForClient has answered ErrAbsentInFleet. It gets a missing marker.
 	Unobtainable []SoughtAttachment
 	// IsAbsenceUnconfirmed is set if one of those answers was ErrAbsenceUnconfirmed.
