@@ -19,5 +19,10 @@ The same kind of error: deleting one of several live leaves closed an open delet
 A stock replicator can also push the tombstone in an earlier request than the winner. Its `_revs_diff` has offered both, which a deletion and a later edit never are.
 A server remembers the last 8,192 such offers (`internal/store/offered_leaves.go`), and the winner then reverts what the tombstone did: `TestStockResolutionHasOneResultAcrossRequests`.
 
-**Left.** The document reads as deleted between the two requests, as in CouchDB. If the server restarts between them, or they reach two servers, it is listed as a delete conflict.
-`TestStockResolutionHasOneResultAcrossARestart` is expected to fail.
+That memory ended with a restart, and no other server had it. A tombstone that cancels a document now records the missing revisions of its offer in the version vector,
+under the leaf count and the delete conflict counter of that moment (`internal/revtree/split_resolution.go`). The winner then reverts the cancellation on any server that has that state.
+If it reaches a server that lacks the tombstone, the merge of the two opens no delete conflict. Any other new leaf or resolution voids the record: `TestOfferedWinnerClosesNoOtherDeleteConflict`.
+It costs about 12 bytes, and as many for each recorded revision.
+
+**Left.** The document reads as deleted between the two requests, as in CouchDB. It is listed as a delete conflict if the server restarts between the `_revs_diff` and the tombstone:
+`TestStockResolutionHasOneResultAfterALostOffer` is expected to fail. So it is if two servers get one request each before they sync, and the conflict's leaves have different channels.

@@ -294,6 +294,8 @@ func (m *Merge) updateDeleteConflict(state *revtree.State) {
 	// A sender that maintains the counter has raised it if it has merged or resolved this conflict.
 	isUnrecorded := !m.isUpstream && m.liveLeafCount == 0 && state.DeleteConflictCounter() == m.deleteConflictCounter
 	switch {
+	case m.joinsSplitResolution(state):
+		recordRecreation(state)
 	case state.LiveLeafCount() > 0 && (slices.ContainsFunc(m.concurrentDeletions, isLeaf) || isUnrecorded && isLeaf(m.winner)):
 		openDeleteConflict(state)
 	case m.mayHideDeletion && isLeaf(m.newTombstones[0]) && state.LiveLeafCount() == 1 && state.DeleteConflictCounter() == m.deleteConflictCounter &&

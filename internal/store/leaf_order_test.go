@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/portmere/coppice/internal/revtree"
@@ -62,30 +63,75 @@ func TestStockResolutionHasOneResultAcrossRequests(t *testing.T) {
 		"the edit extends the deleted leaf":  {false, false, "other", []string{"3-edit", "2-moved", "1-root"}, true},
 		"the edit came after the other push": {false, true, "other", []string{"3-edit", "2-stale", "1-root"}, true},
 	} {
-		t.Run(name, func(t *testing.T) {
-			hub, second := newServerFixture(t, ProfileServer), newServerFixture(t, ProfileServer)
-			hub.addBranch("a", []string{"crew"}, "1-root")
-			hub.addBranch("a", []string{"other"}, "2-moved", "1-root")
-			if test.hasStaleLeaf {
-				hub.addBranch("a", []string{"crew"}, "3-stale", "2-stale", "1-root")
+		for _, interruption := range []string{"none", "restart", "second server", "merge of the winner", "merge of the tombstone"} {
+			isConcurrent := strings.HasPrefix(interruption, "merge")
+			if isConcurrent && test.hasStaleLeaf {
+				continue // The first server has opened a delete conflict, which only a write closes.
 			}
-			device := hub.db.WithAccess(buildAccess("other"))
-			edits := []Edit{newStockEdit(t, nil, "3-deleted", "2-moved"), newStockEdit(t, []string{test.channel}, test.path...)}
-			offered := []revtree.RevisionID{edits[0].Path[0], edits[1].Path[0]}
-			if test.isOfferedAlone {
-				offered = offered[:1]
-			}
-			_, err := device.DiffRevisions([]RevisionsRequest{{ID: "a", Revisions: offered}})
-			require.NoError(t, err)
-			for _, edit := range edits {
-				_, err := writeEdit(device, edit)
+			t.Run(name+"/"+interruption, func(t *testing.T) {
+				hub, second := newServerFixture(t, ProfileServer), newServerFixture(t, ProfileServer)
+				copyState := func(source, target *fixture) {
+					require.NoError(t, copyDocument(t, source.Handle, target.Handle, "a", true).Err)
+				}
+				push := func(server *fixture, edit Edit) {
+					_, err := writeEdit(server.db.WithAccess(buildAccess("other")), edit)
+					require.NoError(t, err)
+				}
+				hub.addBranch("a", []string{"crew"}, "1-root")
+				hub.addBranch("a", []string{"other"}, "2-moved", "1-root")
+				if test.hasStaleLeaf {
+					hub.addBranch("a", []string{"crew"}, "3-stale", "2-stale", "1-root")
+				}
+				copyState(hub, second)
+				tombstone, winner := newStockEdit(t, nil, "3-deleted", "2-moved"), newStockEdit(t, []string{test.channel}, test.path...)
+				offered := []revtree.RevisionID{tombstone.Path[0], winner.Path[0]}
+				if test.isOfferedAlone {
+					offered = offered[:1]
+				}
+				_, err := hub.db.WithAccess(buildAccess("other")).DiffRevisions([]RevisionsRequest{{ID: "a", Revisions: offered}})
 				require.NoError(t, err)
-				require.NoError(t, copyDocument(t, hub.Handle, second.Handle, "a", true).Err)
+				push(hub, tombstone)
+				if !isConcurrent {
+					copyState(hub, second)
+				}
+				if interruption == "restart" {
+					hub.reopen()
+				} else if interruption != "none" {
+					hub, second = second, hub
+				}
+				push(hub, winner)
+				if interruption == "merge of the tombstone" {
+					copyState(second, hub)
+				}
+				copyState(hub, second)
+				copyState(second, hub)
+				for _, server := range []*fixture{hub, second} {
+					server.requireCurrentChannels("a", "other")
+					server.requireDeleteConflict("a", test.hasDeleteConflict)
+				}
+			})
+		}
+	}
+}
+
+func TestOfferedWinnerClosesNoOtherDeleteConflict(t *testing.T) {
+	for name, interveningEdits := range map[string][]Edit{
+		"another edit":     {newStockEdit(t, []string{"crew"}, "2-edit", "1-root")},
+		"another deletion": {newStockEdit(t, []string{"crew"}, "4-created", "3-deleted"), newStockEdit(t, nil, "5-deleted", "4-created")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			hub := newServerFixture(t, ProfileServer)
+			hub.addBranch("a", []string{"crew"}, "1-root")
+			hub.addBranch("a", []string{"crew"}, "2-loser", "1-root")
+			tombstone, winner := newStockEdit(t, nil, "3-deleted", "2-loser"), newStockEdit(t, []string{"crew"}, "2-winner", "1-root")
+			_, err := hub.DiffRevisions([]RevisionsRequest{{ID: "a", Revisions: []revtree.RevisionID{tombstone.Path[0], winner.Path[0]}}})
+			require.NoError(t, err)
+			hub.apply(tombstone)
+			hub.reopen()
+			for _, edit := range append(interveningEdits, winner) {
+				hub.apply(edit)
 			}
-			for _, server := range []*fixture{hub, second} {
-				server.requireCurrentChannels("a", "other")
-				server.requireDeleteConflict("a", test.hasDeleteConflict)
-			}
+			hub.requireDeleteConflict("a", true)
 		})
 	}
 }

@@ -71,6 +71,7 @@ func (o *leafOffer) finishWrite(write *residency.Write, state *revtree.State, id
 	}
 	if write.IsCancellation(state, id) {
 		o.tombstone = id
+		state.RecordOfferedRevisions(id, o.revisions) // The winner may follow a restart, or reach another server.
 	} else if !o.tombstone.IsZero() && write.FinishSplitResolution(state, o.tombstone) {
 		o.tombstone = revtree.RevisionID{}
 	}

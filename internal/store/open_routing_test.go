@@ -18,7 +18,7 @@ func TestDeviceThatOnlyPullsGetsAMigratedDeletion(t *testing.T) {
 	requireEqual(t, "feed of the crew", getIDs(scanAll(t, hub.db.WithAccess(buildAccess("crew")), "")), []string{"a"})
 }
 
-func TestStockResolutionHasOneResultAcrossARestart(t *testing.T) {
+func TestStockResolutionHasOneResultAfterALostOffer(t *testing.T) {
 	knownbug.ExpectFailure(t, 30, "HasDeleteConflict")
 	hub := newServerFixture(t, ProfileServer)
 	hub.addBranch("a", []string{"crew"}, "1-root")
@@ -26,8 +26,8 @@ func TestStockResolutionHasOneResultAcrossARestart(t *testing.T) {
 	tombstone, winner := newStockEdit(t, nil, "3-deleted", "2-loser"), newStockEdit(t, []string{"crew"}, "2-winner", "1-root")
 	_, err := hub.DiffRevisions([]RevisionsRequest{{ID: "a", Revisions: []revtree.RevisionID{tombstone.Path[0], winner.Path[0]}}})
 	require.NoError(t, err)
-	hub.apply(tombstone)
 	hub.reopen()
+	hub.apply(tombstone)
 	hub.apply(winner)
 	hub.requireDeleteConflict("a", false)
 }

@@ -68,6 +68,9 @@ func (h *Handle) applyRoutedEdit(t *transaction, c *change, edit *Edit, startSeq
 	if offer := h.database.offeredLeaves.findOffer(offerKey{h.access.Name, c.id}, edit); offer != nil {
 		offer.finishWrite(&write, c.state, revision)
 	}
+	if edit.Path != nil {
+		write.FinishRecordedResolution(c.state, revision)
+	}
 	h.withholdUnconfirmedChannels(c, &write, nil)
 	if leaf := c.state.Leaf(revision); leaf != nil && edit.Path != nil && h.trustsLeaves() && h.database.engine.store.options.Profile != ProfileTablet {
 		residency.RecordUnseenRevisions(c.state, leaf, sharedGeneration)
