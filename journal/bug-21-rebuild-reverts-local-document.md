@@ -17,5 +17,6 @@ input would lose data after an interrupted compaction, whose outputs cover only 
 **Second fix.** An input that shared none of those keys with its output was not recognized. The value of a local document now has the write count too, so
 every edit orders its own tables (`TestRebuildWithoutAManifestRevertsNoLocalDocument`). It costs 7 bytes for each.
 
-**Left.** A deleted local document can return, if the input with its deletion is gone and an older one remains (`TestRebuildWithoutAManifestRevivesNoLocalDocument`).
-No remaining file then tells of the deletion. A permanent tombstone would, but checkpoints would leave one for each replication that ever ran.
+**Third fix.** A deleted local document returned if the input with its deletion was gone and an older one remained: no file then told of the deletion.
+A deletion now stores a tombstone with a write count, which orders tables like an edit (`TestRebuildWithoutAManifestRevivesNoLocalDocument`).
+Each deleted id keeps its key and 9 bytes for good. That was first rejected for the sake of checkpoints, but only a client's explicit deletion writes one.

@@ -18,6 +18,10 @@ const localWriteCountKey = "local-write-count"
 // none there, and no body starts with it.
 const localCountMarker = 0
 
+// localTombstone replaces the body of a deleted local document. A compaction would drop the deletion of
+// its key, and a salvage without a manifest could then revive the document from an obsolete table.
+const localTombstone = "\x00"
+
 // decodeLocalValue returns the writeCount 0 for a value that has none.
 func decodeLocalValue(value []byte) (body []byte, version, writeCount uint64, err error) {
 	d := binread.Decoder{Data: value}
@@ -60,6 +64,9 @@ func (h *Handle) GetLocal(id string) (body []byte, version uint64, err error) {
 		return nil, 0, ErrNotFound
 	}
 	body, version, _, err = decodeLocalValue(value)
+	if err == nil && string(body) == localTombstone {
+		return nil, 0, ErrNotFound
+	}
 	return body, version, err
 }
 
@@ -72,6 +79,10 @@ func (h *Handle) PutLocal(id string, body []byte, version uint64) error {
 	if err := h.database.engine.checkWritable(); err != nil && !h.database.engine.hasRoomForCheckpoint(len(body)) {
 		return err
 	}
+	return h.storeLocal(id, body, version)
+}
+
+func (h *Handle) storeLocal(id string, body []byte, version uint64) error {
 	return h.database.commitLocalChange(func(batch kv.Batch, writeCount uint64) {
 		header := binary.AppendUvarint(append(binary.AppendUvarint(nil, version), localCountMarker), writeCount)
 		batch.Set(h.buildLocalKey(id), append(header, body...))
@@ -89,5 +100,5 @@ func (h *Handle) DeleteLocal(id string) error {
 	if _, _, err := h.GetLocal(id); err != nil {
 		return err
 	}
-	return h.database.commitLocalChange(func(batch kv.Batch, _ uint64) { batch.Delete(h.buildLocalKey(id)) })
+	return h.storeLocal(id, []byte(localTombstone), 0)
 }

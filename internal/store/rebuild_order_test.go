@@ -9,7 +9,6 @@ import (
 
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/kv"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -70,7 +69,6 @@ func TestRebuildWithoutAManifestRevertsNoLocalDocument(t *testing.T) {
 }
 
 func TestRebuildWithoutAManifestRevivesNoLocalDocument(t *testing.T) {
-	knownbug.ExpectFailure(t, 21, "expected document not found")
 	_, _, err := rebuildWithSplitInput(t, func(f *fixture) error { return f.DeleteLocal("a") }).GetLocal("a")
 	require.ErrorIs(t, err, ErrNotFound)
 }
