@@ -289,7 +289,7 @@ func (c *blobCollector) noteWrite(now time.Time) {
 // runMaintenance does the work that may take long: it completes the index, and expires staged bodies and leases.
 func (c *blobCollector) runMaintenance() {
 	d := c.index.database
-	for isStart := true; ; isStart = false {
+	for sweepTime := time.Now().Round(0); ; {
 		select {
 		case <-c.maintenanceWake:
 		case <-d.closed.Done():
@@ -301,8 +301,9 @@ func (c *blobCollector) runMaintenance() {
 		c.logFailure("expiring retained attachments failed", d.expireRetainedBlobs(ctx))
 		c.logFailure("applying pending revisions failed", d.reviewAllPendingRevisions(ctx))
 		c.logFailure("expiring staged content failed", d.staging.expireItems(ctx, stagedLifetime))
-		// The cost of a start must not grow with the unfinished transfers.
-		if !isStart || d.staging.index.isEmpty() {
+		// The cost of a start or of a requested run must not grow with the unfinished transfers.
+		if time.Since(sweepTime).Abs() >= maintenanceInterval || d.staging.index.isEmpty() {
+			sweepTime = time.Now().Round(0)
 			c.logFailure("expiring staged bodies failed", d.staging.sweepValues(ctx))
 		}
 		cancel()

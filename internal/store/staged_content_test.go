@@ -72,6 +72,8 @@ func TestStagedContentIsNotReadAtStartAndExpiresUnasked(t *testing.T) {
 			return count
 		}
 		waitForCollection()
+		f.store.RequestPendingReview() // A server's authenticator does that at its start.
+		waitForCollection()
 		requireEqual(t, "staged values after the start", countValues(), 2)
 		runMaintenance := func(delay time.Duration) {
 			time.Sleep(delay)
