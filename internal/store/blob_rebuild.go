@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"time"
@@ -124,6 +125,7 @@ func (x *blobIndex) deleteStaleReferences(ctx context.Context) error {
 }
 
 // addMissingCandidates makes each counted file without a reference a candidate, also one that no longer exists.
+// After a repair, a server with on-demand nodes retains it instead.
 func (x *blobIndex) addMissingCandidates(ctx context.Context) error {
 	d := x.database
 	prefix := d.space.AppendBlobKey(nil, sectionFile, nil)
@@ -134,8 +136,13 @@ func (x *blobIndex) addMissingCandidates(ctx context.Context) error {
 		if err := errors.Join(err, ctx.Err()); err != nil || isReferenced {
 			return err
 		}
+		isRetained := x.phase.Load() < phaseFiles && d.HasOnDemandNodes() && d.retainsAttachments() && !d.blobs.IsAbsent(sha)
 		return d.commitKeys(func(batch kv.Batch) {
-			if x.findCandidate(sha) == nil {
+			switch {
+			case x.findCandidate(sha) != nil:
+			case isRetained:
+				batch.Set(d.buildAttachmentKey(retainedPrefix, sha, unknownRetentionID), binary.AppendUvarint(nil, uint64(time.Now().Unix())))
+			default:
 				x.setCandidate(batch, sha, x.newCandidate(time.Time{}))
 			}
 		})

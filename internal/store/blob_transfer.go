@@ -96,6 +96,8 @@ func (a *leafAdmitter) mayReferToOwnBlob(attachment *revtree.Attachment) (bool, 
 	}
 	if isOwn, err := a.transaction.isOwnBlob(c, sha); !isOwn {
 		return false, err
+	} else if !c.previous.Exists() { // A rebuild has lost the document.
+		return a.transaction.reader.wasReadableWith(sha, c.id, h.read)
 	}
 	return h.hasBeenReadable(&c.previous)
 }

@@ -125,7 +125,7 @@ func (l *rebuilder) rebuildDatabase(name string, space layout.Keyspace) error {
 		err = (&wideSalvager{l, d, damaged, &totals, rejected}).salvageDocuments()
 	}
 	if err == nil {
-		err = errors.Join(l.compareSalvagedPointers(space, damaged), l.deleteUnprovenFingerprints(space, damaged), l.restoreRefetchRequests(d), d.codebooks.restoreCodebooks(func(key, value []byte) error {
+		err = errors.Join(l.retainLostReferences(d), l.compareSalvagedPointers(space, damaged), l.deleteUnprovenFingerprints(space, damaged), l.restoreRefetchRequests(d), d.codebooks.restoreCodebooks(func(key, value []byte) error {
 			l.batch.Set(key, value)
 			return l.flushIfFull()
 		}))

@@ -74,7 +74,7 @@ func (l *rebuilder) mapSalvagedKey(key []byte) []byte {
 	case space != layout.Catalog && layout.DecodeKind(key) == layout.KindPointer:
 		key = bytes.Clone(key)
 		key[layout.KeyPrefixLength-1] = layout.KindSalvagedPointer
-	case isDerivedKey(key):
+	case isDerivedKey(key) && !isReferenceKey(key): // retainLostReferences deletes the references.
 		return nil
 	}
 	return key
