@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/portmere/coppice/internal/blob"
@@ -40,9 +41,14 @@ const (
 	epochHeader = "Coppice-Epoch"
 	// absentHeader comes with 404, and holds a key of absenceErrors. A 404 without it may be a proxy's.
 	absentHeader = "Coppice-Absent"
+	// unreadableHeader comes with an error response, if the server's disk has failed to read the content.
+	unreadableHeader = "Coppice-Unreadable"
 )
 
-var errDownloadStalled = errors.New("the server has stopped sending content")
+var (
+	errDownloadStalled    = errors.New("the server has stopped sending content")
+	errUnreadableOnServer = errors.New("the server cannot read the content from its disk")
+)
 
 var absenceErrors = map[string]error{"server": store.ErrAbsentOnServer, "fleet": store.ErrAbsentInFleet}
 
@@ -211,6 +217,8 @@ func (d *download) requestContent(ctx context.Context, serverURL string, offset 
 		_ = response.Body.Close()
 		if verdict := absenceErrors[response.Header.Get(absentHeader)]; verdict != nil {
 			return nil, &absenceError{verdict}
+		} else if response.Header.Get(unreadableHeader) != "" {
+			return nil, fmt.Errorf("%w: %w", errUnreadableOnServer, statusError)
 		} else if response.StatusCode != http.StatusAccepted {
 			return nil, statusError
 		}
@@ -240,7 +248,7 @@ func (l *link) sendAttachmentRequest(ctx context.Context, serverURL string, quer
 }
 
 // ServeAttachment answers the request of a download, unless it returns an error before the response has begun.
-func (n *Node) ServeAttachment(ctx context.Context, w http.ResponseWriter, query url.Values, handle *store.Handle) error {
+func (n *Node) ServeAttachment(ctx context.Context, w http.ResponseWriter, query url.Values, handle *store.Handle) (err error) {
 	if query.Has(retainedAfterParameter) {
 		return serveRetentions(w, query, handle)
 	} else if query.Has(reportParameter) {
@@ -258,8 +266,15 @@ func (n *Node) ServeAttachment(ctx context.Context, w http.ResponseWriter, query
 	id, attachment := query.Get("id"), revtree.Attachment{SHA256: [32]byte(sha), Length: length}
 	pollContext, cancel := context.WithTimeout(ctx, relayPollInterval)
 	defer cancel()
-	content, err := handle.ServeOnDemand(pollContext, store.AttachmentRequest{ID: id, Attachment: attachment, Channel: query.Get("channel")}, query.Get("forward") != "false")
-	if l := n.getLink(handle.Database().Name()); errors.Is(err, store.ErrNotDownloaded) && pollContext.Err() != nil && l != nil {
+	defer func() {
+		if errno, isErrno := errors.AsType[syscall.Errno](err); isErrno && !errno.Temporary() && !errors.Is(err, blob.ErrUnavailable) && !errors.Is(err, store.ErrNotDownloaded) {
+			w.Header().Set(unreadableHeader, "true")
+		}
+	}()
+	l := n.getLink(handle.Database().Name())
+	request := store.AttachmentRequest{ID: id, Attachment: attachment, Channel: query.Get("channel"), RechecksMarker: l != nil && l.isManual() && l.attachments.isOnDemand()}
+	content, err := handle.ServeOnDemand(pollContext, request, query.Get("forward") != "false")
+	if errors.Is(err, store.ErrNotDownloaded) && pollContext.Err() != nil && l != nil {
 		w.Header().Set(progressHeader, fmt.Sprint(l.attachments.getProgress(id, attachment.SHA256)))
 		w.WriteHeader(http.StatusAccepted)
 		_, err = io.WriteString(w, "{\"ok\":true}\n")

@@ -78,6 +78,9 @@ func (m *attachmentManager) start() {
 		if !l.isManual() {
 			l.sessions.Go(m.runContentRecovery)
 		}
+		if !l.isManual() && m.mayLackContent() && len(l.settings.Upstreams) > 1 {
+			l.sessions.Go(m.runRecoveryFromAllUpstreams)
+		}
 	}
 	if m.copiesRetentions() && !l.isManual() {
 		l.sessions.Go(m.runRetentionCopies)
@@ -259,6 +262,19 @@ func (m *attachmentManager) runContentRecovery() {
 		return l.database.RecoverMissingContent(l.lifetime)
 	})
 	stopWake()
+}
+
+// runRecoveryFromAllUpstreams finds content that the connected upstream lacks, because it is cut off from the one that has it.
+func (m *attachmentManager) runRecoveryFromAllUpstreams() {
+	l := m.link
+	for notify.Sleep(l.lifetime, attachmentRetryBackoff.Max) {
+		if changed := l.database.WatchMissingContent(); !l.database.RequestMissingContentFromAll(l.lifetime) {
+			select {
+			case <-changed.Done():
+			case <-l.lifetime.Done():
+			}
+		}
+	}
 }
 
 // repeatOnWake runs pass at once, after each signal, and with backoff after a failure.

@@ -53,7 +53,11 @@ func (f *fleet) dialAttachmentServer(_ context.Context, _, address string) (net.
 			onRequest()
 		}
 		recorder := httptest.NewRecorder()
-		if !strings.HasSuffix(request.URL.Path, "/_attachment") || target.ServeAttachment(context.Background(), recorder, request.URL.Query(), database.WithAccess(access)) != nil {
+		if !strings.HasSuffix(request.URL.Path, "/_attachment") {
+			recorder.WriteHeader(http.StatusNotFound)
+		} else if err := target.ServeAttachment(context.Background(), recorder, request.URL.Query(), database.WithAccess(access)); errors.Is(err, node.ErrAttachmentsPaused) {
+			recorder.WriteHeader(http.StatusServiceUnavailable)
+		} else if err != nil {
 			recorder.WriteHeader(http.StatusNotFound)
 		}
 		var response bytes.Buffer

@@ -29,10 +29,32 @@ const (
 	maxRetentionPageBytes    = 16 << 20
 	retentionPageTimeout     = time.Minute
 	maxRetentionPageFailures = 10
+	// unreadableTimeout is how long a recovery waits for a retained file that its source cannot read.
+	unreadableTimeout = 30 * time.Second
 )
 
+// errPeerNotReady is a 503 for the list of retentions. That peer is recovering too.
+var errPeerNotReady = errors.New("the peer is not ready")
+
 // A recoveryCopy follows the copy of one source's retentions, which must begin after that source has delivered its documents.
-type recoveryCopy struct{ isRequested, isDone atomic.Bool }
+type recoveryCopy struct {
+	isRequested, isDone atomic.Bool
+	// unreadableTime is when the source first reported a read error, or nil after a copy without one.
+	unreadableTime atomic.Pointer[time.Time]
+}
+
+// recordResult takes the result of copyRetentions, and reports whether a recovery or a sync need not wait for another copy.
+func (c *recoveryCopy) recordResult(err error) (isFinal bool) {
+	if errors.Is(err, errUnreadableOnServer) {
+		c.unreadableTime.CompareAndSwap(nil, new(time.Now()))
+		startTime := c.unreadableTime.Load()
+		return startTime != nil && time.Since(*startTime) >= unreadableTimeout
+	}
+	if isFinal = err == nil || isFinalCopyError(err); isFinal {
+		c.unreadableTime.Store(nil)
+	}
+	return isFinal
+}
 
 func (m *attachmentManager) copiesRetentions() bool {
 	l := m.link
@@ -50,9 +72,9 @@ func (m *attachmentManager) awaitsRetentions(source int) bool {
 	return true
 }
 
-// isFinalCopyError reports a retention that a recovery must do without: it does not fit, or its file is gone.
+// isFinalCopyError reports a retention that a recovery must do without: it does not fit, or its file is gone or stays unreadable.
 func isFinalCopyError(err error) bool {
-	return errors.Is(err, store.ErrDiskFull) || errors.Is(err, store.ErrAbsentOnServer) || errors.Is(err, store.ErrInvalidArgument)
+	return errors.Is(err, store.ErrDiskFull) || errors.Is(err, store.ErrAbsentOnServer) || errors.Is(err, store.ErrInvalidArgument) || errors.Is(err, errUnreadableOnServer)
 }
 
 // runRetentionCopies copies what the peers or upstreams of a hub retain, whenever one has answered.
@@ -77,7 +99,7 @@ func (m *attachmentManager) runRetentionCopies() {
 			if index >= 0 && l.database.HasOnDemandNodes() {
 				isRequested := m.recoveryCopies[source].isRequested.Load()
 				failure := l.node.supervisor.RunOnline(l.lifetime, func(ctx context.Context) error { return m.copyRetentions(ctx, group.urls[index]) })
-				if err = errors.Join(err, failure); isRequested && (failure == nil || isFinalCopyError(failure)) {
+				if err = errors.Join(err, failure); m.recoveryCopies[source].recordResult(failure) && isRequested {
 					m.recoveryCopies[source].isDone.Store(true)
 				}
 			}
@@ -100,7 +122,7 @@ func (m *attachmentManager) copyManualRetentions(ctx context.Context) (err error
 	if !m.copiesRetentions() || !l.isManual() || !l.database.HasOnDemandNodes() {
 		return nil
 	}
-	for _, group := range l.groups {
+	for source, group := range l.groups {
 		l.mutex.Lock()
 		index := slices.IndexFunc(group.urls, func(serverURL string) bool {
 			return group.lastError == nil && remote.RedactURL(serverURL) == group.server
@@ -111,7 +133,7 @@ func (m *attachmentManager) copyManualRetentions(ctx context.Context) (err error
 		}
 		failure := l.node.supervisor.RunOnline(ctx, func(ctx context.Context) error { return m.copyRetentions(ctx, group.urls[index]) })
 		// A peer that is not ready is recovering too, and may be waiting for this sync.
-		if failure != nil && !isFinalCopyError(failure) && remote.GetStatusCode(failure) != http.StatusServiceUnavailable {
+		if !m.recoveryCopies[source].recordResult(failure) && !errors.Is(failure, errPeerNotReady) {
 			err = errors.Join(err, fmt.Errorf("%w: copy the removed attachments that a peer retains: %w", ErrIncomplete, failure))
 		}
 	}
@@ -125,6 +147,8 @@ func (m *attachmentManager) copyRetentions(ctx context.Context, serverURL string
 		page, err := m.requestRetentions(ctx, serverURL, afterKey)
 		if code := remote.GetStatusCode(err); code == http.StatusBadRequest || code == http.StatusForbidden {
 			return nil // The server's release lists none, or not for this credential.
+		} else if code == http.StatusServiceUnavailable {
+			return fmt.Errorf("%w: %w", errPeerNotReady, err)
 		} else if len(page) == 0 {
 			// A new copy would list everything again, which a link that keeps breaking may never finish.
 			if failureCount++; err != nil && code == 0 && afterKey != nil && failureCount < maxRetentionPageFailures && notify.Sleep(ctx, time.Second) {
@@ -136,7 +160,7 @@ func (m *attachmentManager) copyRetentions(ctx context.Context, serverURL string
 		for _, retention := range page {
 			if err := m.link.database.CopyRetention(ctx, retention); ctx.Err() != nil {
 				return context.Cause(ctx)
-			} else if firstError == nil || err != nil && isFinalCopyError(firstError) {
+			} else if firstError == nil || err != nil && isFinalCopyError(firstError) && (!isFinalCopyError(err) || errors.Is(err, errUnreadableOnServer)) {
 				firstError = err
 			}
 		}

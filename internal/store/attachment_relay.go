@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/notify"
@@ -148,6 +149,14 @@ func (h *Handle) ServeOnDemand(ctx context.Context, request AttachmentRequest, m
 	if isRetained {
 		if content, err := d.openBlob(sha); !isLostBlob(err) {
 			return content, err
+		}
+	}
+	if request.RechecksMarker && d.isContentMissing(id, sha) {
+		const recheckTimeout = 3 * time.Second // A longer download goes on, for the next request.
+		recheckContext, cancel := context.WithTimeout(ctx, recheckTimeout)
+		defer cancel()
+		if content, err := d.WithAccess(FullAccess).WithHidden().fetchMissingContent(recheckContext, id, sha); err == nil {
+			return content, nil
 		}
 	}
 	// A missing marker is a verdict at once. RecoverMissingContent asks the other servers, which may be unreachable.

@@ -289,13 +289,25 @@ func (d *Database) RecoverMissingContent(ctx context.Context) error {
 			return context.Cause(ctx)
 		}
 		request.StopsAtVerdict = true
-		failure := d.downloadMissingContent(ctx, request)
+		failure := d.downloadMissingContent(ctx, d.newRelayHandle(request.ID), request)
 		if err = cmp.Or(err, failure); failure != nil && !errors.Is(failure, ErrAbsentInFleet) && !errors.Is(failure, ErrAbsentOnServer) {
 			d.refetches.lost.addRecheck(request.ID)
 		}
 	}
 	d.refetches.lost.removeRechecks(rechecks)
 	return err
+}
+
+// RequestMissingContentFromAll also asks the upstreams that follow one with a missing marker. It reports whether any content
+// was missing. Its downloads have their own owner, so that no sync or read waits for an unreachable upstream.
+func (d *Database) RequestMissingContentFromAll(ctx context.Context) (wasMissing bool) {
+	missing, err := d.ListMissingContent()
+	for _, request := range missing {
+		if ctx.Err() == nil {
+			_ = d.downloadMissingContent(ctx, d.WithAccess(Access{Name: "\x00rechecked " + request.ID}), request) // The marker stays.
+		}
+	}
+	return len(missing) > 0 || err != nil
 }
 
 // NoteServerChange takes each document in the feed of a server, which lists it again once missing content has arrived there.
@@ -324,9 +336,8 @@ func (d *Database) ListUncheckedContent(includesUnpinned bool) ([]AttachmentRequ
 }
 
 // downloadMissingContent requires a server to send the content even if another document has the file, unless id is known to have had it.
-func (d *Database) downloadMissingContent(ctx context.Context, request AttachmentRequest) error {
+func (d *Database) downloadMissingContent(ctx context.Context, downloader *Handle, request AttachmentRequest) error {
 	if request.Attachment.RequiresProof || d.blobs.IsAbsent(request.Attachment.SHA256) {
-		downloader := d.newRelayHandle(request.ID)
 		if err := downloader.downloadFromSource(ctx, request); err != nil {
 			return err
 		}
@@ -347,7 +358,7 @@ func (h *Handle) fetchMissingContent(ctx context.Context, id string, sha [32]byt
 	}
 	if isReferenced && !d.isHub() {
 		// Any other failure leaves the marker, which OpenAttachment reports.
-		if err := d.downloadMissingContent(ctx, request); err != nil && ctx.Err() != nil {
+		if err := d.downloadMissingContent(ctx, d.newRelayHandle(id), request); err != nil && ctx.Err() != nil {
 			return nil, err
 		}
 	}

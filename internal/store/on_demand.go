@@ -41,6 +41,8 @@ type AttachmentRequest struct {
 	Channel string
 	// StopsAtVerdict asks no further server after ErrAbsentInFleet.
 	StopsAtVerdict bool
+	// RechecksMarker makes ServeOnDemand ask the upstreams despite a missing marker. A manual link does not do so in the background.
+	RechecksMarker bool
 }
 
 // An AttachmentSource completes handle.ResumeDownload for request with content from an upstream or a peer. It returns
