@@ -135,6 +135,18 @@ func (s *Store) Migrate(sha [32]byte) (info Info, isMoved bool, err error) {
 	return info, err == nil, err
 }
 
+// ReinstateObject ends the quarantine of a blob whose object has returned. It fails only if that cannot be determined.
+func (s *Store) ReinstateObject(sha [32]byte) error {
+	if s.bucket == nil || !s.IsAbsent(sha) {
+		return nil
+	}
+	defer s.Protect(sha)()
+	if err := s.reinstateReference(sha); !errors.Is(err, ErrCorruption) {
+		return err
+	}
+	return nil
+}
+
 // reinstateReference ends the quarantine of a reference whose object can be corrected or proves intact, as after a
 // wrong prefix or a store that had not loaded its data.
 func (s *Store) reinstateReference(sha [32]byte) error {

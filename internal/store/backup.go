@@ -254,6 +254,9 @@ func (r *reader) addRetainedBlobs(ctx context.Context, lengths map[[32]byte]int6
 		if _, isListed := lengths[sha]; isListed {
 			return nil
 		}
+		if err := blobs.ReinstateObject(sha); err != nil {
+			return err
+		}
 		if reference, err := blobs.FindReference(sha); err == nil && reference != nil && hold.name != "" {
 			lengths[sha] = reference.Length
 		} else if info, err := blobs.Verify(sha); err == nil {
@@ -267,6 +270,9 @@ func (r *reader) addRetainedBlobs(ctx context.Context, lengths map[[32]byte]int6
 
 func (r *reader) writeBlob(destination io.Writer, sha [32]byte, length int64, hold *objectHold) error {
 	d := r.database
+	if err := d.blobs.ReinstateObject(sha); err != nil {
+		return err
+	}
 	for _, prefix := range [...]string{upstreamMarkerPrefix, missingMarkerPrefix} {
 		if hasMarker, err := r.containsPrefix(d.buildAttachmentKey(prefix, sha, "")); err != nil || hasMarker && d.blobs.IsAbsent(sha) {
 			return err
