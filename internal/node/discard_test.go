@@ -7,8 +7,10 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/node/uploads"
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -40,9 +42,8 @@ func TestDiscardOnADepotReachesItsTablets(t *testing.T) {
 	for _, channels := range [][]string{{"archive", "crew"}, {"archive"}} {
 		t.Run(fmt.Sprint(channels), func(t *testing.T) {
 			runFleetTest(t, func(t *testing.T, f *fleet) {
-				f.grants["depot"] = store.Access{Name: "depot", Read: []string{"crew"}, Write: []string{"crew"}}
 				hub := f.add("hub", node.RoleHub, node.Link{})
-				depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub"), Channels: []string{"crew"}, Token: "depot"})
+				depot := f.addGrantedDepot("crew")
 				author, reader := f.addTablet("author", "crew", "depot"), f.addTablet("reader", "crew", "depot")
 				unsubscribed := f.add("unsubscribed", node.RoleTablet, node.Link{Upstreams: buildURLs("depot")})
 				hub.edit("order", "crew")
@@ -66,6 +67,10 @@ func TestDiscardOnADepotReachesItsTablets(t *testing.T) {
 				waitUntilQuiescent()
 				depot.requireGenerations("order", 1)
 				author.requireIncompleteSync()
+				author.requireUploadState("order", uploads.StatePending)
+				if status, err := author.SyncStatus(databaseName); err != nil || status.PendingEdits != 1 {
+					t.Errorf("PendingEdits = %d with error %v, expected 1", status.PendingEdits, err)
+				}
 				depot.requireGenerations("order", 1)
 				reader.sync()
 				reader.requireGenerations("order", 1)
@@ -77,6 +82,7 @@ func TestDiscardOnADepotReachesItsTablets(t *testing.T) {
 				author.sync()
 				waitUntilQuiescent()
 				reader.sync()
+				author.requireUploadState("order", uploads.StateUploaded)
 				for _, m := range []*member{hub, depot, author, reader} {
 					m.requireGenerations("order", 2)
 					m.requireHistory("order", "crew")
@@ -195,5 +201,54 @@ func TestDiscardWithAnotherDigestKeepsThePullCheckpoints(t *testing.T) {
 		if checkpointCount == 0 {
 			t.Fatal("checkpointCount is 0 after a discard that failed, expected at least 1")
 		}
+	})
+}
+
+// addGrantedDepot adds a depot of the hub that may read and write only channel.
+func (f *fleet) addGrantedDepot(channel string) *member {
+	f.grants["depot"] = store.Access{Name: "depot", Read: []string{channel}, Write: []string{channel}}
+	return f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub"), Channels: []string{channel}, Token: "depot"})
+}
+
+func TestEarlierAuthorFollowsADiscard(t *testing.T) {
+	knownbug.ExpectFailure(t, 254, store.ErrDiscardedUpstream.Error())
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		f.add("hub", node.RoleHub, node.Link{})
+		depot, tablet := f.addGrantedDepot("crew"), f.addTablet("tablet", "crew", "depot")
+		waitUntilQuiescent()
+		tablet.edit("order", "crew")
+		tablet.sync()
+		waitUntilQuiescent()
+		depot.writeChannels("order", "archive", "crew")
+		_, _ = tablet.Sync(t.Context(), databaseName, nil) // The depot may relay the refusal already.
+		tablet.requireGenerations("order", 2)
+		waitUntilQuiescent()
+		require.NoError(t, depot.discardRefused("order"))
+		tablet.sync()
+		tablet.requireGenerations("order", 1)
+	})
+}
+
+func TestForwardersDiscardRemovesNoAcceptedOrder(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		hub := f.add("hub", node.RoleHub, node.Link{})
+		depot := f.addGrantedDepot("other")
+		author, reader := f.addTablet("author", "crew", "depot"), f.addTablet("reader", "crew", "hub")
+		waitUntilQuiescent()
+		author.edit("order", "crew")
+		author.requireIncompleteSync()
+		waitUntilQuiescent()
+		require.NoError(t, depot.discardRefused("order"))
+		author.setLink("crew", "hub")
+		author.sync()
+		hub.requireGenerations("order", 1)
+		reader.sync()
+		reader.setLink("crew", "depot")
+		reader.requireIncompleteSync()
+		reader.requireIncompleteSync()
+		reader.requireGenerations("order", 1)
+		reader.setLink("crew", "hub")
+		reader.sync()
+		reader.requireUploadState("order", uploads.StateUploaded)
 	})
 }

@@ -84,7 +84,7 @@ func (n *Node) SyncStatus(name string) (SyncStatus, error) {
 	l.mutex.Unlock()
 	status.LastError = strings.Join(failures, "; ")
 	status.LastComplete, status.Deferred, status.DeferredCount = stored.LastComplete, stored.Deferred, stored.DeferredCount
-	backlog, err := stored.Ledger.MeasureBacklog(database.WithAccess(store.FullAccess).WithHidden(), nil)
+	backlog, err := stored.Ledger.AddDiscards(stored.Deferred).MeasureBacklog(database.WithAccess(store.FullAccess).WithHidden(), nil)
 	status.PendingEdits, status.Refused, status.RefusedCount = backlog.Count, backlog.Refusals.Listed, backlog.Refusals.Count()
 	var hasNewGrant bool
 	status.UnsubscribedChannels, hasNewGrant = stored.Unsubscribed.list(l.settings.Channels)
@@ -109,7 +109,7 @@ func (n *Node) GetUploadStatus(name, id string) (uploads.DocumentStatus, error) 
 	var ledger uploads.Ledger
 	if l := n.getLink(name); l != nil {
 		l.mutex.Lock()
-		ledger = l.stored.Ledger
+		ledger = l.stored.Ledger.AddDiscards(l.stored.Deferred)
 		l.mutex.Unlock()
 	}
 	return ledger.GetDocumentStatus(database.WithAccess(store.FullAccess).WithHidden(), id)

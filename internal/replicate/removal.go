@@ -44,9 +44,10 @@ func (s *session) canReportDiscard() bool {
 // decodeRemoval takes a confirmation in the base protocol for a single copy: it may have counted a depot.
 func (s *session) decodeRemoval(document *protocol.Document) *store.Removal {
 	// The document may have moved into a subscribed channel that the peer lacks.
-	isComplete := !s.getProgress().LacksSubscribedChannel
+	progress := s.getProgress()
+	isComplete := !progress.LacksSubscribedChannel
 	return &store.Removal{
-		VersionVector: document.VersionVector, Channels: document.Channels, IsDiscarded: document.Discarded,
+		VersionVector: document.VersionVector, Channels: document.Channels, IsDiscarded: document.Discarded, MissingChannels: progress.MissingChannels,
 		Confirmed: document.Confirmed && isComplete, IsSingleCopy: !document.Replicated, IsComplete: isComplete,
 	}
 }

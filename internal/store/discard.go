@@ -40,12 +40,17 @@ func (t *transaction) discardState(c *change) {
 	c.markForRefetch(nil)
 }
 
-// applyDiscard follows an upstream that has discarded the edits in discarded. A state with an edit
-// that the upstream did not supply stays until the user exports it. After discarding c, it returns
+// applyDiscard follows an upstream that has discarded the edits in removal. A state with an edit
+// that the upstream did not supply stays until the user exports it. So does one that the upstream
+// only forwarded, since it cannot learn that a hub has accepted it later. After discarding c, it returns
 // revtree.ErrStaleHaveSet, so that the session requests the upstream's state.
-func (t *transaction) applyDiscard(c *change, discarded revtree.VersionVector, result *MergeResult) error {
+func (t *transaction) applyDiscard(c *change, removal *Removal, result *MergeResult) error {
 	if c.state.LeafCount() > 0 {
-		if !c.isPulledOnly() || !discarded.Proves(c.id, c.state.VersionVector()) {
+		subscription := *t.database.subscription.Load()
+		isHeldUpstream := slices.ContainsFunc(c.state.ChannelHistory(), func(channel string) bool {
+			return subscription.Contains([]byte(channel)) && !slices.Contains(removal.MissingChannels, channel)
+		})
+		if !c.isPulledOnly() || !isHeldUpstream || !removal.VersionVector.Proves(c.id, c.state.VersionVector()) {
 			return ErrDiscardedUpstream
 		}
 		t.discardState(c)

@@ -21,7 +21,7 @@ func hasRetentionExpired(retainedAt int64) bool {
 // applyRemoval follows residency.Location.ApplyRemoval. origin is the sender's epoch.
 func (t *transaction) applyRemoval(c *change, removal *Removal, origin uint64, result *MergeResult) error {
 	if removal.IsDiscarded {
-		return t.applyDiscard(c, removal.VersionVector, result)
+		return t.applyDiscard(c, removal, result)
 	}
 	switch isSalvaged, err := t.salvageLeaves(c, removal.VersionVector); {
 	case err != nil:

@@ -247,8 +247,10 @@ type Removal struct {
 	// IsComplete is set if the sender holds every subscribed channel, so that the document has moved
 	// into none of them. Confirmed implies it.
 	IsComplete bool
-	// IsDiscarded tells that VersionVector is a Transfer.Discarded. The other fields then have no meaning.
+	// IsDiscarded tells that VersionVector is a Transfer.Discarded. The fields above then have no meaning.
 	IsDiscarded bool
+	// MissingChannels are the subscribed channels that the sender does not hold.
+	MissingChannels []string
 }
 
 // Incoming is a transfer or a removal received from a peer.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/replicate"
+	"github.com/portmere/coppice/internal/store"
 )
 
 const (
@@ -232,6 +233,23 @@ func (l Ledger) AddRelayedRefusals(epoch uint64, refusals Refusals) Ledger {
 	if slices.ContainsFunc(refusals.Listed, func(entry replicate.Deferral) bool { return !knownIDs[entry.ID] }) {
 		for index := range l {
 			l[index].PrecedesRefusal = l[index].Epoch != epoch
+		}
+	}
+	return l
+}
+
+// AddDiscards makes the documents pending that the pull has deferred because a depot has discarded them.
+func (l Ledger) AddDiscards(deferred []replicate.Deferral) Ledger {
+	var discarded []replicate.Deferral
+	for _, entry := range deferred {
+		if entry.Reason == store.ErrDiscardedUpstream.Error() {
+			discarded = append(discarded, replicate.Deferral{ID: entry.ID, Reason: replicate.ReasonUnverified})
+		}
+	}
+	l = slices.Clone(l)
+	for index := range l {
+		if r := &l[index]; !r.IsHub && len(discarded) > 0 {
+			r.Relayed.Listed = slices.Concat(r.Relayed.Listed, discarded)
 		}
 	}
 	return l
