@@ -6,8 +6,9 @@
 
 **Cause.** `FinishImport` opened the conflict before it merged the export's routing, whose higher even counter from the recreation closed it.
 
-**Fix.** If the import revives a document with a tombstone that the export's `ancestry` does not cover, it detects the conflict after that merge too.
+**Fix.** If the import revives a document with a tombstone that the export's `ancestry` does not cover, it opens the conflict after that merge.
+The first version still skipped a recreation whose parent the target held, which the tester of the fix found.
 
-**Test.** `TestImportedRecreationConflictsWithTheTargetsDeletion`.
+**Tests.** `TestImportedRecreationConflictsWithTheTargetsDeletion`, `TestImportedRecreationOfAHeldTombstoneConflictsWithTheTargetsDeletion`.
 
 **Cost.** None. An export without an `ancestry` is imported as before.

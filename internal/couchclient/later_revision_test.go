@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/couchclient"
+	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/require"
@@ -71,4 +72,22 @@ func TestRetryAppliesTheFilterToALaterRevision(t *testing.T) {
 			return nil
 		}))
 	})
+}
+
+func TestPullListsADeletionWhosePathIsPruned(t *testing.T) {
+	f := newFixture(t, false)
+	for _, id := range []string{"deleted", "order"} {
+		writeEdits(t, f.target, store.Edit{ID: id, Body: []byte(`{}`)})
+		writeEdits(t, f.source, store.Edit{ID: id, Deleted: true, Path: []revtree.RevisionID{revtree.NewHashedRevisionID(152, [16]byte{1})}})
+	}
+	// Beside a live leaf, the same tombstone is that of a resolved conflict.
+	writeEdits(t, f.source, store.Edit{ID: "order", Body: []byte(`{}`), Path: []revtree.RevisionID{document.ComputeRevisionID(revtree.RevisionID{}, false, []byte(`{}`), nil)}})
+	f.replicate()
+	requireLiveWithoutConflict(t, f.target)
+	require.NoError(t, f.target.View("deleted", func(d *store.Document) error {
+		if !d.State.HasDeleteConflict() {
+			t.Error("the document is live without a delete conflict, although the source has deleted it")
+		}
+		return nil
+	}))
 }

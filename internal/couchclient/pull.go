@@ -96,6 +96,10 @@ func (p *puller) copyPage(ctx context.Context, source page, result *pageResult) 
 	if err != nil || len(missing) == 0 {
 		return err
 	}
+	result.deletedIDs = make(map[string]bool, len(source.changes))
+	for _, entry := range source.changes {
+		result.deletedIDs[entry.id] = entry.isDeleted
+	}
 	var batch []document.Parsed
 	batchBytes, hasUnlistedTombstone := 0, false
 	storeBatch := func() error {

@@ -111,6 +111,7 @@ func (r *remoteDatabase) readChanges(ctx context.Context, specification request,
 	var response struct {
 		Results []struct {
 			ID      string `json:"id"`
+			Deleted bool   `json:"deleted"`
 			Changes []struct {
 				Revision string `json:"rev"`
 			} `json:"changes"`
@@ -133,7 +134,7 @@ func (r *remoteDatabase) readChanges(ctx context.Context, specification request,
 		return page{}, fmt.Errorf("the _changes response of %s has no last_seq", r.url)
 	}
 	for _, row := range response.Results {
-		entry := change{id: row.ID}
+		entry := change{id: row.ID, isDeleted: row.Deleted}
 		for _, leaf := range row.Changes {
 			entry.revisions = append(entry.revisions, leaf.Revision)
 		}

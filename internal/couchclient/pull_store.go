@@ -58,6 +58,7 @@ func (p *puller) writeEdits(edits []store.Edit, result *pageResult) error {
 	}
 	failureCounts := result.countFailures()
 	for index := range edits {
+		edits[index].IsDeletedAtSource = edits[index].Deleted && result.deletedIDs[edits[index].ID]
 		if edits[index].Deleted && failureCounts[edits[index].ID] > 0 {
 			edits[index].LastLeafError = errLiveLeafFailed
 		}

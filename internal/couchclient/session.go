@@ -30,6 +30,8 @@ const (
 type change struct {
 	id        string
 	revisions []string
+	// isDeleted tells that the remote source has no live leaf.
+	isDeleted bool
 	// needsResend overrides the answer of _revs_diff; see quorumMark.
 	needsResend bool
 }
@@ -66,6 +68,9 @@ func (r *replication) newDirection(writeBarrier barrierWriter) (direction, error
 
 // pageResult accumulates the outcome of one page. Its methods are safe for concurrent use.
 type pageResult struct {
+	// deletedIDs has the documents of a pulled page with change.isDeleted. It is constant once the copy has begun.
+	deletedIDs map[string]bool
+
 	end          cursor
 	last         bool
 	pendingCount *int64

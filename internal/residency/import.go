@@ -16,7 +16,7 @@ func (w *Write) FinishImport(state *revtree.State, id revtree.RevisionID, routin
 	state.MergeRouting(routing)
 	// A higher delete conflict counter of the export has resolved nothing about a deletion that the export lacks.
 	if isNew && w.leafCount > 0 && w.liveLeafCount == 0 && state.LiveLeafCount() > 0 && routing.Ancestry.LacksTombstone(state) {
-		w.DetectDeleteConflict(state, id, true, true)
+		openDeleteConflict(state)
 	}
 	if routing.Unrouted != nil {
 		state.MarkUnroutedTombstone(id)

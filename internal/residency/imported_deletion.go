@@ -18,3 +18,11 @@ func DetectImportedDeletion(documentID string, state *revtree.State, routing *re
 		openDeleteConflict(state)
 	}
 }
+
+// DetectUnlinkedDeletion follows the addition of a tombstone from a source that has no live leaf, and precedes Finish.
+// If it has replaced no leaf, a live one here is either a pruned ancestor of it or a concurrent edit.
+func (w *Write) DetectUnlinkedDeletion(state *revtree.State) {
+	if w.parent.ID.IsZero() && state.LiveLeafCount() > 0 {
+		openDeleteConflict(state)
+	}
+}

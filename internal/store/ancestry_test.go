@@ -195,3 +195,20 @@ func TestImportedRecreationConflictsWithTheTargetsDeletion(t *testing.T) {
 	target.importEdits(source.exportEdits("order"))
 	target.requireDeleteConflict("order", false)
 }
+
+func TestImportedRecreationOfAHeldTombstoneConflictsWithTheTargetsDeletion(t *testing.T) {
+	for _, hasOwnDeletion := range []bool{false, true} {
+		source, target := newFixture(t), newFixture(t)
+		source.put("order", "first", "crew")
+		target.importEdits(source.exportEdits("order"))
+		source.deleteWinner("order")
+		if hasOwnDeletion {
+			target.put("order", "edited", "crew")
+			target.deleteWinner("order")
+		}
+		target.importEdits(source.exportEdits("order"))
+		source.put("order", "recreated", "crew")
+		target.importEdits(source.exportEdits("order"))
+		target.requireDeleteConflict("order", hasOwnDeletion)
+	}
+}

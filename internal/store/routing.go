@@ -52,6 +52,7 @@ func (h *Handle) applyRoutedEdit(t *transaction, c *change, edit *Edit, startSeq
 	staysRemoved := h.database.engine.store.options.Profile != ProfileTablet &&
 		(wasHidden || edit.Path != nil && c.state.LeafCount() == 0 && len(c.evictedVersion) > 0)
 	sharedGeneration := c.state.FindSharedGeneration(edit.Path)
+	isNewDeletion := edit.IsDeletedAtSource && !c.state.Contains(edit.Path[0])
 	revision, err := h.applyEdit(t, c, edit)
 	c.isHidden = c.isHidden || staysRemoved && c.state.LeafCount() > 0
 	if err != nil || c.state.Digest() == previousDigest {
@@ -63,6 +64,9 @@ func (h *Handle) applyRoutedEdit(t *transaction, c *change, edit *Edit, startSeq
 	}
 	if edit.Path != nil && c.previous.IsHeld() {
 		write.DetectDeleteConflict(c.state, revision, c.previous.Flags&layout.FlagDeleted != 0, c.previous.Sequence > startSequence)
+	}
+	if isNewDeletion {
+		write.DetectUnlinkedDeletion(c.state)
 	}
 	write.Finish(c.state, revision)
 	if offer := h.database.offeredLeaves.findOffer(offerKey{h.access.Name, c.id}, edit); offer != nil {

@@ -97,6 +97,8 @@ type Edit struct {
 	Routing *revtree.Routing
 	// LastLeafError, if set, refuses a replicated tombstone that would leave no live leaf in the current channels; see FailedWinners.
 	LastLeafError error `json:"-"`
+	// IsDeletedAtSource tells that the sender of a replicated tombstone has no live leaf of the document.
+	IsDeletedAtSource bool `json:"-"`
 	// OverridesTombstone tells Resolve whether the author has seen a tombstone. Nil overrides all.
 	OverridesTombstone func(revtree.RevisionID) bool
 }
