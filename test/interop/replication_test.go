@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -266,11 +267,12 @@ func TestCouchDBReplicatorSkipsADocumentThatIsReassignedMeanwhile(t *testing.T) 
 	require.NoError(t, coppice.client.DoJSON(t.Context(), http.MethodPut, "/_users/"+source.name, user, nil))
 	sourceURL, err := url.Parse(coppice.url)
 	require.NoError(t, err)
-	var hasMoved atomic.Bool
+	// The replicator's workers fetch concurrently, and each must wait for the move.
+	moveDocument := sync.OnceFunc(func() { source.putDocument(t, "moved", object{"channels": []string{"crew-2"}}) })
 	proxy := httputil.NewSingleHostReverseProxy(sourceURL)
 	listener := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if strings.HasSuffix(r.URL.Path, "/_bulk_get") && hasMoved.CompareAndSwap(false, true) {
-			source.putDocument(t, "moved", object{"channels": []string{"crew-2"}})
+		if strings.HasSuffix(r.URL.Path, "/_bulk_get") {
+			moveDocument()
 		}
 		proxy.ServeHTTP(w, r)
 	}))
