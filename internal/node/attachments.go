@@ -31,6 +31,8 @@ const (
 	passPauseFactor = 10
 	// idlePassInterval finds what no signal announces: a pinned file that a reader has found damaged, or a disk that others have filled.
 	idlePassInterval = 5 * time.Minute
+	// allUpstreamsInterval separates the passes of runRecoveryFromAllUpstreams.
+	allUpstreamsInterval = 50 * time.Second
 )
 
 var (
@@ -267,7 +269,7 @@ func (m *attachmentManager) runContentRecovery() {
 // runRecoveryFromAllUpstreams finds content that the connected upstream lacks, because it is cut off from the one that has it.
 func (m *attachmentManager) runRecoveryFromAllUpstreams() {
 	l := m.link
-	for notify.Sleep(l.lifetime, attachmentRetryBackoff.Max) {
+	for notify.Sleep(l.lifetime, allUpstreamsInterval) {
 		if changed := l.database.WatchMissingContent(); !l.database.RequestMissingContentFromAll(l.lifetime) {
 			select {
 			case <-changed.Done():

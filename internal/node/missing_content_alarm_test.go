@@ -1,12 +1,14 @@
 package node_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/bubbletest"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -133,4 +135,28 @@ func TestInterruptedSearchEndsInTheNextSync(t *testing.T) {
 		hub.requireAttachments("a", "2 photo")
 		hub.requireFindingCount(1)
 	})
+}
+
+func TestEditThroughAForeignDepotKeepsTheContentOfTheOnlyHub(t *testing.T) {
+	for _, isRemoved := range []bool{false, true} {
+		t.Run(fmt.Sprint("removed=", isRemoved), func(t *testing.T) {
+			bubbletest.Run(t, func(t *testing.T) {
+				f := newFleet(t)
+				hub := f.add("hub-1", node.RoleHub, node.Link{})
+				photo, _ := hub.attachPhoto("a"), f.addForeignDepot()
+				tablet := f.addContinuousTablet("tablet", true, "hub-1")
+				tablet.setUpstream("foreign")
+				tablet.edit("a", "crew", photo)
+				expected := []string{"2 photo"}
+				if isRemoved {
+					hub.edit("a", "crew")
+					expected = []string{"2", "2 photo"}
+				}
+				waitUntilQuiescent()
+				hub.requireAttachments("a", expected...)
+				require.NoError(t, hub.fetchPhoto("a", photo))
+				hub.requireFindingCount(0)
+			})
+		})
+	}
 }

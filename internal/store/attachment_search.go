@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -66,6 +67,7 @@ type search struct {
 	channels     layout.ChannelList
 	// renewalTime is zero until renewAfterIdleTime has restarted the search.
 	renewalTime time.Time
+	isMerged    bool
 }
 
 // renewAfterIdleTime restarts the searches if no client has asked for searchIdleTimeout: the server may have been
@@ -78,7 +80,7 @@ func (t *searchTable) renewAfterIdleTime(key SoughtAttachment) time.Duration {
 	if now.Sub(t.requestTime) >= searchIdleTimeout {
 		for sought, entry := range t.entries {
 			if entry.renewalTime.IsZero() {
-				t.entries[sought] = search{now, entry.channels, now}
+				t.entries[sought] = search{now, entry.channels, now, entry.isMerged}
 			}
 		}
 	}
@@ -122,9 +124,24 @@ func (d *Database) announceSearches() {
 	d.refetches.lost.announceAddition()
 }
 
+// markMerged lets a full table remove the searches of keys, whose verdicts a merge has used.
+func (t *searchTable) markMerged(keys []SoughtAttachment) {
+	for _, key := range keys {
+		t.mutex.Lock()
+		if entry, exists := t.entries[key]; exists {
+			entry.isMerged = true
+			t.entries[key] = entry
+		}
+		t.mutex.Unlock()
+	}
+}
+
 // removeOldestLocked spares a search whose failure its requester may not have seen yet.
 func (t *searchTable) removeOldestLocked() (isRemoved bool) {
 	const minAge = 5 * time.Minute
+	if maps.DeleteFunc(t.entries, func(_ SoughtAttachment, entry search) bool { return entry.isMerged }); len(t.entries) < maxSearchCount {
+		return true
+	}
 	var oldest SoughtAttachment
 	var highestAge time.Duration
 	for key, entry := range t.entries {
@@ -164,7 +181,7 @@ func (d *Database) RecordSearchProgress(sought SoughtAttachment) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	if entry, exists := table.entries[sought]; exists {
-		table.entries[sought] = search{time.Now(), entry.channels, entry.renewalTime}
+		table.entries[sought] = search{time.Now(), entry.channels, entry.renewalTime, entry.isMerged}
 	}
 }
 

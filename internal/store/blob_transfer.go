@@ -88,7 +88,8 @@ func (a *leafAdmitter) pinMergedBlobs(attachments []revtree.Attachment) error {
 }
 
 // mayReferToOwnBlob lets a present or former reader refer to content that the document has or has had,
-// because an on-demand node edits it offline without holding that content.
+// because an on-demand node edits it offline without holding that content. Any other writer may do so
+// only after a failed search, so that the answer does not show whether the document has it.
 func (a *leafAdmitter) mayReferToOwnBlob(attachment *revtree.Attachment) (bool, error) {
 	h, c, sha := a.handle, a.change, attachment.SHA256
 	if h.access.ReadAll && !attachment.RequiresProof || h.newClaimHandle(c.id).hasSentBlob(sha) {
@@ -98,6 +99,8 @@ func (a *leafAdmitter) mayReferToOwnBlob(attachment *revtree.Attachment) (bool, 
 		return false, err
 	} else if !c.previous.Exists() { // A rebuild has lost the document.
 		return a.transaction.reader.wasReadableWith(sha, c.id, h.read)
+	} else if a.isUnobtainable(attachment) {
+		return true, nil // A missing marker would hide the content from the document's readers.
 	}
 	return h.hasBeenReadable(&c.previous)
 }

@@ -64,7 +64,7 @@ func (d *Database) loadMissingMarkers() error {
 // admitMissingContent moves the unobtainable content from a.missingBlobs to a.omittedBlobs, and sets RequiresProof in added.
 func (a *leafAdmitter) admitMissingContent(added []*revtree.Leaf) {
 	a.missingBlobs = slices.DeleteFunc(a.missingBlobs, func(attachment revtree.Attachment) bool {
-		isUnobtainable := slices.Contains(a.unobtainable, SoughtAttachment{a.change.id, attachment.SHA256, attachment.Length})
+		isUnobtainable := a.isUnobtainable(&attachment)
 		if isUnobtainable && !containsBlob(a.omittedBlobs, attachment.SHA256) {
 			a.omittedBlobs = append(a.omittedBlobs, attachment)
 		}
@@ -79,6 +79,10 @@ func (a *leafAdmitter) admitMissingContent(added []*revtree.Leaf) {
 	}
 }
 
+func (a *leafAdmitter) isUnobtainable(attachment *revtree.Attachment) bool {
+	return slices.Contains(a.unobtainable, SoughtAttachment{a.change.id, attachment.SHA256, attachment.Length})
+}
+
 func containsBlob(attachments []revtree.Attachment, sha [32]byte) bool {
 	return slices.ContainsFunc(attachments, func(attachment revtree.Attachment) bool { return attachment.SHA256 == sha })
 }
@@ -86,6 +90,7 @@ func containsBlob(attachments []revtree.Attachment, sha [32]byte) bool {
 // writeMissingMarkers follows a successful merge.
 func (a *leafAdmitter) writeMissingMarkers(raisesAlarm bool) {
 	t, c, d := a.transaction, a.change, a.transaction.database
+	d.onDemand.searches.markMerged(a.unobtainable)
 	for _, attachment := range a.omittedBlobs {
 		if _, isReferenced := findReference(c.state, attachment.SHA256); !isReferenced {
 			continue
