@@ -92,7 +92,8 @@ func (db *DB) readChanges(cursor *uint64) (changes []Change, isAtEnd bool, err e
 		return nil, true, err
 	}
 	codec := newSequenceCodec(handle.Database())
-	page, err := handle.Scan(store.ScanOptions{Cursors: []store.Cursor{{After: codec.decodeSequence(*cursor)}}, Limit: pageSize})
+	since, after := *cursor, codec.decodeSequence(*cursor)
+	page, err := handle.Scan(store.ScanOptions{Cursors: []store.Cursor{{After: after}}, Limit: pageSize})
 	if err != nil {
 		return nil, true, err
 	}
@@ -103,6 +104,12 @@ func (db *DB) readChanges(cursor *uint64) (changes []Change, isAtEnd bool, err e
 		if !entry.Dropped {
 			changes[index].Revision, changes[index].Deleted = entry.Winner.String(), entry.Deleted
 		}
+	}
+	// A decrease is the caller's only sign that the feed has started again.
+	if isRestarted := since > 0 && after == 0; isRestarted && len(changes) > 0 && changes[0].Sequence >= since {
+		changes[0].Sequence = 0
+	} else if isRestarted && len(changes) == 0 && page.Complete {
+		*cursor = since
 	}
 	return changes, page.Complete, nil
 }

@@ -62,3 +62,15 @@ func TestSequenceSurvivesARestartButNotARestore(t *testing.T) {
 		must(0, db.Close())
 	}
 }
+
+func TestRestartedFeedBeginsWithALowerSequence(t *testing.T) {
+	original, replacement := must(coppice.Open(t.TempDir(), "orders", coppice.Options{})), must(coppice.Open(t.TempDir(), "orders", coppice.Options{}))
+	defer original.Close()
+	defer replacement.Close()
+	createDocuments(original, "lost-", 1)
+	_, lostSequence := listChangedIDs(original, 0)
+	must(replacement.Put("order", must(replacement.Put("order", "", []byte("{}"))), []byte("{}")))
+	if ids, sequence := listChangedIDs(replacement, lostSequence); len(ids) != 1 || sequence >= lostSequence {
+		t.Errorf("Changes(%d) = %v up to %d, expected one change with a lower sequence", lostSequence, ids, sequence)
+	}
+}

@@ -13,3 +13,6 @@
 **Left.** An offline creation in a former channel is still refused, and so is an edit in a channel that the device may now only read:
 `TestFormerGrantsAllowAnOfflineCreationWithoutARevision` is expected to fail. RxDB's request for either equals that of an application which writes after the replacement,
 and the removal of the grant must refuse that one.
+
+A former crew's edit of a migrated order stalls too: `TestFormerHolderOfAMigratedDocumentCanWriteABranch` is expected to fail. The history lacks that channel, and RxDB sends no revision id
+that would show it to have held the order. Accepting the edit would let any crew write into any migrated order, and acknowledging it without that would lose it.

@@ -91,3 +91,20 @@ func TestPullListsADeletionWhosePathIsPruned(t *testing.T) {
 		return nil
 	}))
 }
+
+func TestSelectorPullsNoTombstoneBesideAnEditOfItsParent(t *testing.T) {
+	f := newFixture(t, false)
+	resolveConflictOnSource(t, f, store.Edit{Body: []byte(`{}`)}, "{}")
+	var loser revtree.RevisionID
+	require.NoError(t, f.target.View("order", func(d *store.Document) error { loser = d.State.Winner().ID; return nil }))
+	writeEdits(t, f.target, store.Edit{ID: "order", Parent: loser, Body: []byte(`{}`)})
+	// CouchDB's feed lists only the leaves that match.
+	f.setInterceptor(func(w http.ResponseWriter, r *http.Request, next http.Handler) bool {
+		return strings.HasSuffix(r.URL.Path, "_changes") && rewriteResponse(w, r, next, `{"rev":"2-`+strings.Repeat("a", 32)+`"},`, "")
+	})
+	options := f.buildOptions()
+	options.Selector = []byte(`{"_deleted":true}`)
+	_, err := couchclient.Replicate(t.Context(), options)
+	require.NoError(t, err)
+	requireLiveWithoutConflict(t, f.target)
+}

@@ -16,7 +16,7 @@ import (
 // omitResolutionTombstones removes from batch the tombstones that would delete a document which is live at the source,
 // outside the channels, the selector or the page. A feed that passes the live leaf, or its deletion, lists them again.
 func (p *puller) omitResolutionTombstones(ctx context.Context, batch []document.Parsed, result *pageResult) ([]document.Parsed, error) {
-	hasLiveLeaf, deletedRevisions := map[string]bool{}, map[string][]revtree.RevisionID{}
+	hasLiveLeaf, deletedRevisions := map[string]bool{}, map[string][][]revtree.RevisionID{}
 	for _, revision := range batch {
 		hasLiveLeaf[revision.ID] = hasLiveLeaf[revision.ID] || !revision.Deleted
 	}
@@ -28,7 +28,7 @@ func (p *puller) omitResolutionTombstones(ctx context.Context, batch []document.
 		if deletedRevisions[revision.ID] == nil {
 			references = append(references, revisionReference{ID: revision.ID})
 		}
-		deletedRevisions[revision.ID] = append(deletedRevisions[revision.ID], revision.Path...)
+		deletedRevisions[revision.ID] = append(deletedRevisions[revision.ID], revision.Path)
 	}
 	if len(references) == 0 {
 		return batch, nil
@@ -47,21 +47,30 @@ func (p *puller) omitResolutionTombstones(ctx context.Context, batch []document.
 		}
 		if err != nil {
 			isOmitted[id] = true
-			result.addFailure(id, deletedRevisions[id][0].String(), err)
+			result.addFailure(id, deletedRevisions[id][0][0].String(), err)
 		}
 		return nil
 	})
 	return slices.DeleteFunc(batch, func(revision document.Parsed) bool { return isOmitted[revision.ID] }), err
 }
 
-// includesAllLiveLeaves reports whether the local document id has no live leaf outside revisions. It ignores
-// a leaf of former channels, beside which a tombstone opens a delete conflict, unless that is sourceWinner.
-func (p *puller) includesAllLiveLeaves(id string, revisions []revtree.RevisionID, sourceWinner revtree.RevisionID) (includesAll bool, err error) {
+// includesAllLiveLeaves reports whether the tombstones with paths would replace each live leaf of the local document id,
+// or open a delete conflict with it although the source has sourceWinner.
+func (p *puller) includesAllLiveLeaves(id string, paths [][]revtree.RevisionID, sourceWinner revtree.RevisionID) (includesAll bool, err error) {
+	revisions, isParent := slices.Concat(paths...), map[revtree.RevisionID]bool{}
+	for _, path := range paths {
+		if len(path) > 1 {
+			isParent[path[1]] = true
+		}
+	}
 	err = p.local.View(id, func(d *store.Document) error {
-		currentChannels := d.State.CurrentChannels()
+		currentChannels, hasWinner := d.State.CurrentChannels(), d.State.Contains(sourceWinner)
 		includesAll = !slices.ContainsFunc(d.State.Leaves(), func(leaf *revtree.Leaf) bool {
-			return !leaf.Deleted && !slices.Contains(revisions, leaf.ID) &&
-				(leaf.ID == sourceWinner || len(revtree.SubtractChannels(leaf.Channels, currentChannels)) == 0)
+			if leaf.Deleted || slices.Contains(revisions, leaf.ID) {
+				return false
+			}
+			return hasWinner || len(revtree.SubtractChannels(leaf.Channels, currentChannels)) == 0 &&
+				!slices.ContainsFunc(d.State.Path(leaf.ID), func(ancestor revtree.RevisionID) bool { return isParent[ancestor] })
 		})
 		return nil
 	})

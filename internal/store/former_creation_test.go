@@ -39,3 +39,12 @@ func TestFormerGrantsAllowAnOfflineCreationWithoutARevision(t *testing.T) {
 	_, err := writeEdit(newFixture(t).newReplacedHandle("former"), newEdit("order", noParent, "open", "former"))
 	require.NoError(t, err)
 }
+
+// A migration has brought only the document's latest channel.
+func TestFormerHolderOfAMigratedDocumentCanWriteABranch(t *testing.T) {
+	knownbug.ExpectFailure(t, 242, ErrConflict.Error())
+	f := newFixture(t)
+	f.apply(newPathEdit(t, "order", "migrated", 3, 1, "new"))
+	_, err := f.newReplacedHandle("former").WriteBranch(newEdit("order", noParent, "done", "current"))
+	require.NoError(t, err)
+}
