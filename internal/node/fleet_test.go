@@ -57,6 +57,7 @@ type fleet struct {
 	// credentialReadDelay is the time.Duration that each read of a client of auth.DatabaseName takes.
 	credentialReadDelay       atomic.Int64
 	areCredentialsUnreachable atomic.Bool
+	hasSlowServerWrites       atomic.Bool
 	// wrapConnection, if set, replaces the client's end of each connection.
 	wrapConnection func(net.Conn) net.Conn
 	// dialError, if set, is the result of every dial.
@@ -128,6 +129,9 @@ func (f *fleet) dial(_ context.Context, serverURL, database, token string) (net.
 	}
 	if link := f.link.Load(); link != nil && database == databaseName {
 		client = link.relayConnection(client)
+	}
+	if f.hasSlowServerWrites.Load() {
+		server = slowWriteConn{server}
 	}
 	target, access := m.Node, f.grants[token]
 	go func() { _ = target.ServeSync(context.Background(), server, d.WithAccess(access)) }()

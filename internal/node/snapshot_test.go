@@ -3,6 +3,7 @@ package node_test
 import (
 	"errors"
 	"fmt"
+	"net"
 	"testing"
 	"time"
 
@@ -101,5 +102,30 @@ func TestConcurrentDownloadsFromTwoHubsBothFinish(t *testing.T) {
 			f.t.Errorf("%d bytes were delivered for four snapshots with %d random bytes each", byteCount, bodyBytes)
 		}
 		third.requireGenerations("plan", 2, 2)
+	})
+}
+
+// slowWriteConn returns from Write long after it has delivered the bytes.
+type slowWriteConn struct{ net.Conn }
+
+func (c slowWriteConn) Write(b []byte) (int, error) {
+	defer time.Sleep(10 * time.Millisecond)
+	return c.Conn.Write(b)
+}
+
+// The tablet's last acknowledgement and its Close both arrive while the hub's sender is in a Write.
+func TestAcknowledgementBeforeACloseReleasesTheRetainedSnapshot(t *testing.T) {
+	runResumeTest(t, func(f *resumeFixture) {
+		f.writeDocument(f.hub, "plan", 400_000, 0)
+		f.useSlowLink(0)
+		_, _ = f.syncFor(10*time.Second, nil)
+		time.Sleep(time.Minute)
+		f.link.Store(nil)
+		f.hasSlowServerWrites.Store(true)
+		f.tablet.sync()
+		time.Sleep(time.Second)
+		if byteCount := f.hub.measureRetainedBytes("plan"); byteCount != 0 {
+			f.t.Errorf("the hub retains %d bytes after the download, expected 0", byteCount)
+		}
 	})
 }

@@ -73,7 +73,17 @@ func (s *sender) start(ctx context.Context) error {
 func (s *sender) release() {
 	s.connection.heartbeater.stop()
 	s.feed.closeWatcher()
+	// The peer's Close may overtake the handling of its last acknowledgement.
+	if m := s.latestAcknowledgement.Load(); m != nil {
+		s.releaseAcknowledgedContent(m)
+	}
 	s.fetches.abandonFetches()
+}
+
+func (s *sender) releaseAcknowledgedContent(m *protocol.Acknowledgement) {
+	if m.Settled && !s.fetches.hasFetches() {
+		s.retention.releasePeerContent()
+	}
 }
 
 // runStep does one unit of work. Control messages go before documents and chunks.
@@ -238,9 +248,7 @@ func (s *sender) handleAcknowledgement(m *protocol.Acknowledgement) error {
 	if s.pages.acknowledgement.PageCount < min(m.PageCount, s.pages.lastOfferingPage) && (s.canResume() || m.DeferredCount <= protocol.MaxStoredDeferred) {
 		s.hasAdvanced.Store(true)
 	}
-	if m.Settled && !s.fetches.hasFetches() {
-		s.retention.releasePeerContent()
-	}
+	s.releaseAcknowledgedContent(m)
 	if m.Settled && s.feed.push != nil {
 		s.feed.push.Edits = nil
 	}
