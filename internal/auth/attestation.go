@@ -27,6 +27,8 @@ type Attestation struct {
 	History    []string `json:"history"`
 	// AssignmentNumber is that of the signer's state; see revtree.Assignment.
 	AssignmentNumber uint64 `json:"assignment,omitzero"`
+	// Writers is store.Attestation.Writers. Release 0.3.0 neither signs nor reads it.
+	Writers []byte `json:"writers,omitempty"`
 }
 
 // IsSignedBy reports whether Signer is the credential name. It verifies nothing.
@@ -65,8 +67,8 @@ func NewCredentialSigner(name string, privateKey ed25519.PrivateKey) *Attestatio
 func (a *Authenticator) GetAttestationSigner() *AttestationSigner { return a.attestationSigner.Load() }
 
 // SignHistory returns a signed Attestation.
-func (s *AttestationSigner) SignHistory(database, documentID string, history []string, assignmentNumber uint64) ([]byte, error) {
-	claims := attestationClaims{Attestation: Attestation{s.recordID, database, documentID, history, assignmentNumber}}
+func (s *AttestationSigner) SignHistory(database, documentID string, history []string, assignmentNumber uint64, writers []byte) ([]byte, error) {
+	claims := attestationClaims{Attestation: Attestation{s.recordID, database, documentID, history, assignmentNumber, writers}}
 	signed, err := jwt.NewWithClaims(jwt.SigningMethodEdDSA, &claims).SignedString(s.privateKey)
 	return []byte(signed), err
 }

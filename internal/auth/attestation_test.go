@@ -13,7 +13,7 @@ import (
 
 func signHistory(t testing.TB, signer *AttestationSigner, history ...string) []byte {
 	t.Helper()
-	signed, err := signer.SignHistory("orders", "order-1", history, 0)
+	signed, err := signer.SignHistory("orders", "order-1", history, 0, nil)
 	require.NoError(t, err)
 	return signed
 }

@@ -100,7 +100,7 @@ func (a serverAttestor) AcceptAttestations(signed [][]byte, isDeferred func(id s
 		}
 		for _, signer := range append(former, access) {
 			accepted[attestation.DocumentID] = append(accepted[attestation.DocumentID], store.Attestation{
-				Signer: signer, History: attestation.History, AssignmentNumber: attestation.AssignmentNumber,
+				Signer: signer, History: attestation.History, AssignmentNumber: attestation.AssignmentNumber, Writers: attestation.Writers,
 			})
 		}
 		valid = append(valid, candidate)
@@ -149,7 +149,8 @@ func (n *Node) signHistories(database *store.Database, documents []replicate.Sen
 	}
 	signed = make([][]byte, len(documents))
 	for index, document := range documents {
-		if signed[index], err = signer.SignHistory(database.Name(), document.ID, document.History, document.AssignmentNumber); err != nil {
+		writers := document.VersionVector.BuildWriterTags(document.History)
+		if signed[index], err = signer.SignHistory(database.Name(), document.ID, document.History, document.AssignmentNumber, writers); err != nil {
 			return nil, err
 		}
 	}

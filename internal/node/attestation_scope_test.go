@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"encoding/base64"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -14,6 +15,7 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/require"
 )
@@ -60,6 +62,37 @@ func TestAttestationDoesNotHoldForAnotherCreationOfItsID(t *testing.T) {
 			t.Errorf("the hub's own document has the leaves %v, expected only its own", leaves)
 		}
 	})
+}
+
+func TestAttestationDoesNotHoldForACreationWithAForgedWriter(t *testing.T) {
+	for _, tombstoneCount := range []int{0, 17} {
+		runFleetTest(t, func(t *testing.T, f *fleet) {
+			hub, tablet := f.addAttestedTablet()
+			backup := hub.copyDisk()
+			hub.edit("order", "other")
+			hub.addTombstones("order", tombstoneCount)
+			hub.edit("order", "crew")
+			tablet.sync()
+
+			hub.restartFrom(backup)
+			hub.edit("order", "foreign")
+			var writer revtree.WriterID
+			require.NoError(t, hub.getHandle().View("order", func(d *store.Document) error {
+				writer = d.State.Winner().Dots[0].Writer
+				return nil
+			}))
+			forged, id := new(revtree.State), revtree.NewHashedRevisionID(1, [16]byte{1})
+			leaf := revtree.Leaf{ID: id, Channels: []string{"crew"}, Body: []byte(`{"channels":["crew"]}`)}
+			_, addError := forged.AddPath(leaf, []revtree.RevisionID{id}, revtree.Options{DocumentID: "order", Writer: writer})
+			transfer, encodeError := revtree.AppendTransfer(nil, forged, nil, revtree.TransferOptions{})
+			results, err := tablet.getHandle().Merge(store.MergeBatch{Documents: []store.Incoming{{ID: "order", Transfer: transfer}}})
+			require.NoError(t, errors.Join(addError, encodeError, err, results[0].Err))
+
+			if _, err := tablet.Sync(t.Context(), databaseName, nil); err == nil || len(hub.listLeaves("order")) != 1 {
+				t.Errorf("Sync() = %v, and the hub has the leaves %v; expected a refusal and only its own leaf", err, hub.listLeaves("order"))
+			}
+		})
+	}
 }
 
 func TestTokenInAURLRegistersAnAttestationKey(t *testing.T) {

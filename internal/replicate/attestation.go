@@ -24,8 +24,9 @@ type Attestor interface {
 // SentDocument describes a transfer to an Attestor. A server describes only those with a History.
 type SentDocument struct {
 	ID string
-	// Sequence, AssignmentNumber, History and IsReassigned are those of the store.Transfer.
+	// Sequence, AssignmentNumber, VersionVector, History and IsReassigned are those of the store.Transfer.
 	Sequence, AssignmentNumber uint64
+	VersionVector              revtree.VersionVector
 	History                    []string
 	IsReassigned               bool
 	// HoldsAssignment tells that the peer already holds the document with its current assignment.
@@ -53,7 +54,7 @@ func (s *session) appendSentDocument(documents []SentDocument, id string, transf
 	}
 	return append(documents, SentDocument{
 		ID: id, Sequence: transfer.Sequence, History: transfer.History, IsReassigned: transfer.IsReassigned,
-		AssignmentNumber: transfer.AssignmentNumber, HoldsAssignment: holdsAssignment,
+		AssignmentNumber: transfer.AssignmentNumber, VersionVector: transfer.VersionVector, HoldsAssignment: holdsAssignment,
 	})
 }
 

@@ -37,7 +37,12 @@ func (s *State) IsRelated(t *Transfer) bool {
 	isShared := func(entry Dot) bool { return s.versionVector.Counter(entry.Writer) > 0 }
 	isSharedWriter := func(entry Dot) bool { return entry.Counter > maxReservedCounter && isShared(entry) }
 	// Only a writer of release 0.1.0 has counters as low as those of the reserved entries.
-	if len(t.sharedLeaves) > 0 || slices.ContainsFunc(t.VersionVector(), isSharedWriter) || slices.ContainsFunc(t.ListWriterEntries(), isShared) {
+	return slices.ContainsFunc(t.VersionVector(), isSharedWriter) || s.SharesRevision(t) || slices.ContainsFunc(t.ListWriterEntries(), isShared)
+}
+
+// SharesRevision is the part of IsRelated that compares revision ids.
+func (s *State) SharesRevision(t *Transfer) bool {
+	if len(t.sharedLeaves) > 0 {
 		return true
 	}
 	for index := range t.branches {

@@ -23,6 +23,8 @@ type Attestation struct {
 	History []string
 	// AssignmentNumber is that of the signer's state.
 	AssignmentNumber uint64
+	// Writers is empty if the attestation holds for any creation of the id.
+	Writers revtree.WriterTags
 	// IsUnverified marks a placeholder for attestations that are verified only after a refusal.
 	IsUnverified bool
 }
@@ -35,13 +37,17 @@ func (h *Handle) WithAttestations(find func(id string) []Attestation) *Handle {
 	return &extended
 }
 
-// limitAttestations returns h, or on a hub a Handle without attestations if transfer is another creation
-// of the id than the stored one. They describe the sender's document, and name it only by that id.
+// limitAttestations returns h, or on a hub a Handle without the attestations of another creation of the id than the stored one.
+// A sender can learn writer ids from other documents, so a shared writer counts only if the signer has seen one too.
 func (h *Handle) limitAttestations(c *change, transfer *revtree.Transfer) (*Handle, error) {
-	if h.findAttestations == nil || len(h.findAttestations(c.id)) == 0 || h.database.isDownstream() || c.state.LeafCount() == 0 || c.state.IsRelated(transfer) {
+	if h.findAttestations == nil || len(h.findAttestations(c.id)) == 0 || h.database.isDownstream() || c.state.LeafCount() == 0 || c.state.SharesRevision(transfer) {
 		return h, nil
 	}
-	limited := h.WithAttestations(nil)
+	isRelated := c.state.IsRelated(transfer)
+	applicable := slices.DeleteFunc(slices.Clone(h.findAttestations(c.id)), func(a Attestation) bool {
+		return !isRelated || len(a.Writers) > 0 && !c.state.VersionVector().HasTaggedWriter(a.Writers)
+	})
+	limited := h.WithAttestations(func(string) []Attestation { return applicable })
 	return limited, limited.checkWrite(c)
 }
 
@@ -92,8 +98,8 @@ func (h *Handle) describeHistory(transfer *Transfer, flags uint64, channels layo
 // describeAssignment follows describeHistory for a narrow record. A later read could see another state.
 func (t *Transfer) describeAssignment(stored *layout.Record) {
 	if t.History != nil {
-		versionVector, _, _ := revtree.DecodeVersionVector(getEncodedState(stored.Payload)) // The encoding of the transfer reports damage.
-		t.AssignmentNumber = versionVector.ReadAssignment(t.History).Number
+		t.VersionVector, _, _ = revtree.DecodeVersionVector(getEncodedState(stored.Payload)) // The encoding of the transfer reports damage.
+		t.AssignmentNumber = t.VersionVector.ReadAssignment(t.History).Number
 	}
 }
 

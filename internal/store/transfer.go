@@ -245,7 +245,7 @@ func (s *transferSource) buildTransfer(r *reader, request *TransferRequest, poin
 		return Transfer{}, err
 	}
 	if transfer.History != nil {
-		transfer.AssignmentNumber = state.Assignment().Number
+		transfer.AssignmentNumber, transfer.VersionVector = state.Assignment().Number, slices.Clone(state.VersionVector())
 	}
 	data, encodeError := revtree.AppendTransfer(nil, state, request.HaveSet, revtree.TransferOptions{
 		MaxBodyBytes: request.getMaxBodyBytes(),

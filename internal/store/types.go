@@ -224,8 +224,9 @@ type Transfer struct {
 	IsDelta bool
 	// Retained is set if the document is inside this node's own subscription.
 	Retained bool
-	// AssignmentNumber is that of the state, if History is set.
+	// AssignmentNumber and VersionVector are those of the state, if History is set.
 	AssignmentNumber uint64
+	VersionVector    revtree.VersionVector
 	// History is the channel history, if the requester may need an Attestation to push the document
 	// to another node. IsReassigned is set if the history has grown on this node.
 	History      []string
