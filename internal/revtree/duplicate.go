@@ -65,7 +65,7 @@ func (m *merger) findDuplicates() error {
 	for index := 0; index < len(m.incoming) && err == nil; index++ {
 		if b := &m.incoming[index]; b.outcome == outcomeShared {
 			local := s.findBranch(b.ID)
-			if !local.IsTerminal() && !b.IsTerminal() && (hasOtherOrigin(local.Dots, b.Dots) || !HasEqualMetadata(&local.Leaf, &b.Leaf)) {
+			if !local.IsTerminal() && !b.IsTerminal() && (hasOtherOrigin(local.Dots, b.Dots) || m.displacesOwnOrigin(local, b) || !HasEqualMetadata(&local.Leaf, &b.Leaf)) {
 				err = m.compareContents(local, b)
 			}
 		} else if b.outcome == outcomeSuperseded && s.findDescendant(b.ID).splitsAncestor(b.ID) {
@@ -83,6 +83,13 @@ func (m *merger) findDuplicates() error {
 // hasOtherOrigin reports whether received has a dot that held lacks.
 func hasOtherOrigin(held VersionVector, received []Dot) bool {
 	return slices.ContainsFunc(received, func(dot Dot) bool { return held.Counter(dot.Writer) != dot.Counter })
+}
+
+// displacesOwnOrigin reports whether an inflated counter removes a dot of local that incoming lacks. The sender would then never compare the two.
+func (m *merger) displacesOwnOrigin(local, incoming *branch) bool {
+	return len(incoming.Dots) > 0 && slices.ContainsFunc(local.Dots, func(dot Dot) bool {
+		return !slices.Contains(incoming.Dots, dot) && !m.verifier.provesDot(max(m.state.versionVector.Counter(dot.Writer), m.getSenderCounter(dot.Writer)), dot)
+	})
 }
 
 func (m *merger) addDuplicate(b *branch, isReceived bool) error {

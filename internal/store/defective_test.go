@@ -459,3 +459,18 @@ func TestContentsAreComparedAfterTheCountersOfTheServersAreInflated(t *testing.T
 	}
 	requireEqual(t, "live bodies", syncUntilUnchanged(t, hubs[0], hubs[1], "order"), []string{"a", "b"})
 }
+
+// A depot that only forwards a document adds no dot, so the second hub's version has only the device's.
+func TestContentsAreComparedBeforeAnInflatedCounterRemovesTheOnlyDistinctDot(t *testing.T) {
+	// For one writer id in 32,768, the checksum of the inflated counter would be valid.
+	first := openFixture(t, Options{FS: vfs.NewMem(), Random: rand.NewChaCha8([32]byte{1})})
+	second, edit := newFixture(t), newPathEdit(t, "order", "same", 1, 1, "crew")
+	edit.Body = newEdit("order", noParent, "a", "crew").Body
+	require.NoError(t, mergeIncoming(t, first.getDeviceHandle("defective"), buildDefectiveTransfer(edit, nil), false).Err)
+	inflated := slices.DeleteFunc(first.getVersionVector("order"), func(dot revtree.Dot) bool { return dot.Writer == 7 })
+	inflated[0].Counter, edit.Body = 1<<62, newEdit("order", noParent, "b", "crew").Body
+	require.NoError(t, mergeIncoming(t, second.Handle, buildDefectiveTransfer(edit, inflated), false).Err)
+	upload := Incoming{ID: "order", Transfer: readTransfer(t, second.Handle, TransferRequest{ID: "order"}, nil).Data}
+	require.NoError(t, mergeIncoming(t, first.Handle, upload, true).Err)
+	requireEqual(t, "live bodies", syncUntilUnchanged(t, first, second, "order"), []string{"a", "b"})
+}
