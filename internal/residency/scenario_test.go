@@ -226,8 +226,8 @@ func TestOpenScenarios(t *testing.T) {
 		{"restatement_without_rank", 61, "expect hub d conflict: actual [b conflict]"},
 		{"old_server_joined_conflict", 63, "expect hub b conflict: actual [a,b conflict]"},
 		{"old_server_return_after_unrecorded_revision", 67, "expect hub a conflict: actual [b conflict]"},
-		{"old_tablet_return_beside_deletion", 68, "expect hub a delete-conflict: actual [b delete-conflict]"},
-		{"old_tablet_return_in_conflict", 68, "expect hub a conflict: actual [b conflict]"},
+		{"old_tablet_return_after_handover", 68, "expect hub a delete-conflict: actual [b delete-conflict]"},
+		{"old_carrier_joins_deletion", 29, "expect hub a delete-conflict: actual [a]"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			knownbug.ExpectFailure(t, test.bugNumber, test.failure)

@@ -37,10 +37,15 @@ func (m *Merge) listUnrecordedChannels(state *revtree.State, link Link) []string
 // listHoldersChannels returns the channels of the sender's new leaves that have left the assigned channels after they
 // were assigned. Only a holder of the assigning revision, or of a later one, can have written such a leaf.
 func (m *Merge) listHoldersChannels(state *revtree.State) (moved []string) {
-	if m.stored.Number == 0 || m.liveLeafCount == 0 {
-		return nil
+	// No former holder has a server's assigning revision, and without a restatement no branch from it was overruled.
+	isServerMove := m.stored.Number%serverIncrement == 0
+	if m.stored.Number == 0 || m.liveLeafCount == 0 && (!isServerMove || m.leafCount > 1) {
+		return nil // Tombstones do not tell which of them ends the assigned branch.
 	}
 	var assignedLeaves []revtree.RevisionID
+	if m.liveLeafCount == 0 {
+		assignedLeaves = []revtree.RevisionID{m.winner}
+	}
 	for _, leaf := range m.relatedLeaves {
 		if leaf.Deleted || containsAll(m.currentChannels, leaf.Channels) || state.Contains(leaf.ID) {
 			continue
@@ -54,9 +59,12 @@ func (m *Merge) listHoldersChannels(state *revtree.State) (moved []string) {
 			continue
 		}
 		fork := path[index]
-		isAssigned := state.Leaf(fork) != nil || state.FindAssigningGeneration(fork, m.stored.rank) > 0
+		followsAssignment := state.FindAssigningGeneration(fork, m.stored.rank) > 0
+		isAssigned := followsAssignment || m.liveLeafCount > 0 && state.Leaf(fork) != nil
+		hasFork := func(id revtree.RevisionID) bool { return slices.Contains(state.Path(id), fork) }
 		// A former holder may have moved its own branch to the same channels, so every assigned leaf must descend from the fork.
-		if isAssigned && !slices.ContainsFunc(assignedLeaves, func(id revtree.RevisionID) bool { return !slices.Contains(state.Path(id), fork) }) {
+		if isAssigned && !slices.ContainsFunc(assignedLeaves, func(id revtree.RevisionID) bool { return !hasFork(id) }) ||
+			isServerMove && followsAssignment && slices.ContainsFunc(assignedLeaves, hasFork) {
 			moved = revtree.UnionChannels(moved, leaf.Channels)
 		}
 	}
