@@ -64,9 +64,12 @@ func (w *Write) WithholdUnconfirmedChannels(state *revtree.State, isHub bool, is
 	w.withholdChannels(state, isHub, isGranted, mayConfirm, func() []string { return w.currentChannels })
 }
 
-// WithholdUnconfirmedChannels is that of Write.
+// WithholdUnconfirmedChannels is that of Write. A sender confirms only its own current channels, and none that the merge derives from the leaves that it carries.
 func (m *Merge) WithholdUnconfirmedChannels(state *revtree.State, isHub bool, isGranted, mayConfirm func(channel string) bool) {
-	m.withholdChannels(state, isHub, isGranted, mayConfirm, func() []string {
+	isConfirmed := func(channel string) bool {
+		return mayConfirm(channel) && slices.Contains(m.transfer.CurrentChannels(), channel)
+	}
+	m.withholdChannels(state, isHub, isGranted, isConfirmed, func() []string {
 		// A depot that kept its own channels against its upstream would be overruled without end.
 		received := m.transfer.CurrentChannels()
 		if m.isUpstream {

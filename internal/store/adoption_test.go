@@ -253,6 +253,24 @@ func TestAttestationProvesTheConfirmationOfAChannel(t *testing.T) {
 	}
 }
 
+func TestCarrierConfirmsNoChannelOfAnothersEdit(t *testing.T) {
+	for name, access := range map[string]Access{
+		"hub in a one-shot sync": FullAccess,
+		"tablet":                 {Name: "carrier", Read: []string{"crew"}, Write: []string{"crew", "secret"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			first, second := newServerFixture(t, ProfileServer), newServerFixture(t, ProfileServer)
+			first.apply(newStockEdit(t, nil, "2-t", "1-a"))
+			require.NoError(t, copyDocument(t, first.Handle, second.Handle, "a", true).Err)
+			require.NoError(t, uploadEdit(t, first.db.WithAccess(buildAccess("crew")), newStockEdit(t, []string{"secret"}, "2-b", "1-a"), false))
+			require.NoError(t, copyDocument(t, first.Handle, second.db.WithAccess(access), "a", false).Err)
+			require.NoError(t, copyDocument(t, second.Handle, first.Handle, "a", false).Err)
+			first.requireCurrentChannels("a", "crew")
+			second.requireCurrentChannels("a", "crew")
+		})
+	}
+}
+
 func TestSecondHubKeepsAMigratedTombstoneOpenToItsLastHolder(t *testing.T) {
 	first, second := newServerFixture(t, ProfileServer), newServerFixture(t, ProfileServer)
 	first.apply(newStockEdit(t, nil, "5-t", "4-d", "3-c", "2-b", "1-a"))
