@@ -94,8 +94,16 @@ func TestHubGetsFingerprintsAtARevsLimitOfOne(t *testing.T) {
 
 func TestHubGetsTheFingerprintsOfAStateThatATabletHasCarried(t *testing.T) {
 	knownbug.ExpectFailure(t, 26, "hub holds generations [32 2]")
+	stopDepotAfterCarriedState(t, false)
+}
+
+func TestDepotUploadsTheFingerprintsOfACarriedStateBeforeItDropsIt(t *testing.T) {
+	stopDepotAfterCarriedState(t, true)
+}
+
+func stopDepotAfterCarriedState(t *testing.T, isReassigned bool) {
 	runResumeTest(t, func(f *resumeFixture) {
-		depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub"), Manual: true})
+		depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub"), Channels: crewChannels, Manual: true})
 		f.editPastIdenticalRevision(depot, 32, 0)
 		depot.SetOnline(false)
 		carrier := f.add("carrier", node.RoleTablet, node.Link{Upstreams: buildURLs("hub"), Manual: true})
@@ -109,9 +117,58 @@ func TestHubGetsTheFingerprintsOfAStateThatATabletHasCarried(t *testing.T) {
 		carrier.sync()
 		f.hub.requireDocumentCount(2)
 		depot.SetOnline(true)
+		lastGeneration := uint64(32)
+		if isReassigned {
+			f.hub.edit("order", "other")
+			lastGeneration++
+			depot.sync()
+		}
 		depot.sync()
 		depot.stop()
 		f.tablet.sync()
-		f.hub.requireGenerations("order", 32)
+		f.hub.requireGenerations("order", lastGeneration)
 	})
+}
+
+func TestHubGetsTheFingerprintsOfATablet(t *testing.T) {
+	for _, server := range []string{"hub", "depot"} {
+		for _, isIdenticalEditFirst := range []bool{false, true} {
+			t.Run(fmt.Sprint(server, "/identical edit first: ", isIdenticalEditFirst), func(t *testing.T) {
+				runResumeTest(t, func(f *resumeFixture) {
+					depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub"), Manual: true})
+					depot.sync()
+					writer := f.add("writer", node.RoleTablet, node.Link{Upstreams: buildURLs(server), Manual: true})
+					f.editPastIdenticalRevision(writer, 32, 0)
+					if isIdenticalEditFirst {
+						f.tablet.sync()
+					}
+					for _, m := range []*member{writer, depot} {
+						m.sync()
+						m.stop()
+					}
+					f.tablet.sync()
+					f.hub.requireGenerations("order", 32)
+				})
+			})
+		}
+	}
+}
+
+func TestHubGetsTheFingerprintsOfATabletsLargeDocument(t *testing.T) {
+	for _, hasShortConnections := range []bool{false, true} {
+		runResumeTest(t, func(f *resumeFixture) {
+			writer, tablet := f.add("writer", node.RoleTablet, node.Link{Upstreams: buildURLs("hub"), Manual: true}), f.tablet
+			f.editPastIdenticalRevision(writer, 31, 0)
+			f.writeDocument(writer, "order", 100_000, 0)
+			if f.tablet = writer; hasShortConnections {
+				f.useSlowLink(connectionBudgetBytes)
+			}
+			_, err := f.syncFor(time.Hour, nil)
+			require.NoError(t, err)
+			writer.stop()
+			f.link.Store(nil)
+			tablet.sync()
+			f.hub.requireGenerations("order", 32)
+		})
+	}
 }

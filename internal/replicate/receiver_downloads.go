@@ -231,14 +231,10 @@ func (m *downloadManager) mergeDownload(ctx context.Context, d *download) error 
 	case d.isRemoved:
 	case result.IsIncomplete:
 		m.fetchMissing(d, &result)
-	case result.Err == nil && isCurrent:
+	case result.Err == nil && isCurrent && !result.NeedsFingerprints:
 		m.finishDocument(d.id)
 	case result.Err == nil:
-		m.discardDownload(d.id)
-		if result.Changed && m.local.Continuous {
-			delete(m.retries.attempts, d.id)
-		}
-		m.retries.retryNow(d.id, reasonStaleHaveSet, nil)
+		m.requestMergedDocument(d.id, &result)
 	case isCurrent || errors.Is(result.Err, revtree.ErrStaleHaveSet):
 		m.abandonDownload(d, result.Err)
 		m.retries.handleRefusal(d.id, result.Err)
@@ -247,6 +243,15 @@ func (m *downloadManager) mergeDownload(ctx context.Context, d *download) error 
 		m.retries.retryNow(d.id, reasonStaleHaveSet, nil)
 	}
 	return nil
+}
+
+// requestMergedDocument follows the merge of a state that was outdated, or lacked its fingerprints.
+func (m *downloadManager) requestMergedDocument(id string, result *store.MergeResult) {
+	m.discardDownload(id)
+	if result.Changed && m.local.Continuous {
+		delete(m.retries.attempts, id)
+	}
+	m.retries.retryNow(id, reasonStaleHaveSet, func(a *attempt) { a.needsFingerprints = a.needsFingerprints || result.NeedsFingerprints })
 }
 
 // senderError is usually transient: the document changed after it was offered.

@@ -146,7 +146,7 @@ func (s *session) mergeBatch(batch store.MergeBatch) ([]store.MergeResult, error
 func (s *session) newMergeBatch() store.MergeBatch {
 	return store.MergeBatch{
 		Origin: s.options.Handle.Access().DeriveOrigin(s.peer.GetCurrentEpochID()), FromUpstream: s.hasUpstreamPeer(),
-		RequiresFingerprints: s.canRequestFingerprints(),
+		RequiresFingerprints: s.hasCapability(protocol.CapabilityFingerprints),
 		LeavesAttachments:    s.options.OnDemand && s.hasCapability(protocol.CapabilityOnDemand),
 		FromDepot:            s.peer.Role == depotRole,
 		FromHub:              s.peer.Role == "hub",
@@ -155,11 +155,7 @@ func (s *session) newMergeBatch() store.MergeBatch {
 	}
 }
 
-// requiresFingerprints tells that this node is a hub, which must recognize every id that a server has pruned: that server may drop the document or lose its disk.
+// requiresFingerprints tells that this node is a hub or the peer's server, which must recognize every id that the peer has pruned: the peer may drop the document or lose its disk.
 func (s *session) requiresFingerprints() bool {
-	return s.local.Role == "hub" && s.canRequestFingerprints()
-}
-
-func (s *session) canRequestFingerprints() bool {
-	return s.peer.Role != tabletRole && s.hasCapability(protocol.CapabilityFingerprints)
+	return (s.local.Role == "hub" || s.local.Role == depotRole && !s.hasUpstreamPeer()) && s.hasCapability(protocol.CapabilityFingerprints)
 }

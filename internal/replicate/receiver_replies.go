@@ -103,6 +103,8 @@ func (h *replyHandler) handleResult(incoming *store.Incoming, haveSet []byte, re
 		h.downloads.deferTransfer(incoming, haveSet, result)
 	case result.Err != nil:
 		h.retries.handleRefusal(incoming.ID, result.Err)
+	case result.NeedsFingerprints:
+		h.downloads.requestMergedDocument(incoming.ID, result)
 	default:
 		h.downloads.finishDocument(incoming.ID)
 	}

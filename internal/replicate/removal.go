@@ -27,7 +27,8 @@ func (s *session) encodeRemoval(documentID string, transfer *store.Transfer) pro
 	}
 	return protocol.Document{
 		Kind: protocol.KindRemoval, VersionVector: removal.VersionVector, Channels: removal.Channels, Confirmed: removal.Confirmed, Sequence: transfer.Sequence,
-		Replicated: removal.Confirmed && !removal.IsSingleCopy && s.hasCapability(protocol.CapabilityReplicas),
+		Replicated:           removal.Confirmed && !removal.IsSingleCopy && s.hasCapability(protocol.CapabilityReplicas),
+		RequestsFingerprints: removal.RequestsFingerprints && s.hasCapability(protocol.CapabilityFingerprints),
 	}
 }
 
@@ -48,7 +49,8 @@ func (s *session) decodeRemoval(document *protocol.Document) *store.Removal {
 	isComplete := !progress.LacksSubscribedChannel
 	return &store.Removal{
 		VersionVector: document.VersionVector, Channels: document.Channels, IsDiscarded: document.Discarded, MissingChannels: progress.MissingChannels,
-		Confirmed: document.Confirmed && isComplete, IsSingleCopy: !document.Replicated, IsComplete: isComplete,
+		RequestsFingerprints: document.RequestsFingerprints,
+		Confirmed:            document.Confirmed && isComplete, IsSingleCopy: !document.Replicated, IsComplete: isComplete,
 	}
 }
 

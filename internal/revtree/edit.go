@@ -44,6 +44,8 @@ type Options struct {
 	RequiresFingerprints bool
 	// ToleratesGaps limits that refusal to a gap that may contain a local leaf.
 	ToleratesGaps bool
+	// DefersFingerprints replaces that refusal with Result.NeedsFingerprints.
+	DefersFingerprints bool
 	// OnPrune, if set, receives the generation and fingerprint of each superseded
 	// id that leaves a path. Another path may still hold that id.
 	OnPrune func(generation, fingerprint uint64)
@@ -73,6 +75,10 @@ type Result struct {
 	WriterReused bool
 	// HasInvalidCounter is set if the merge stored a counter with a wrong checksum. The store raises an alarm.
 	HasInvalidCounter bool
+	// HasPathGap is set, under Options.RequiresFingerprints, if the path of an added leaf starts above ids that this node had never seen.
+	HasPathGap bool
+	// NeedsFingerprints is set if Options.DefersFingerprints has prevented ErrFingerprintsOmitted.
+	NeedsFingerprints bool
 	// HasSplitLeaf is set if a revision had several contents. The store raises an alarm.
 	HasSplitLeaf bool
 }

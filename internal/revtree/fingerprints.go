@@ -83,12 +83,48 @@ func (m *merger) listUnsharedCandidates() []*branch {
 	return m.state.branches
 }
 
-// lacksFingerprints reports whether the path of an added leaf starts above ids that this node has never seen.
-// Unless revs_limit is 1, a leaf without a path is usually an imported one, whose sender has not seen them either.
-func (m *merger) lacksFingerprints() bool {
-	if !m.options.RequiresFingerprints || m.senderFingerprints != nil || m.options.WasPruned == nil {
+// checkFingerprints sets Result.HasPathGap, and returns ErrFingerprintsOmitted if the sender may have fingerprints that this node needs.
+func (m *merger) checkFingerprints() error {
+	if !m.options.RequiresFingerprints || m.options.WasPruned == nil {
+		return nil
+	}
+	m.result.HasPathGap = m.hasPathGap()
+	hasNewOffer := !m.options.ToleratesGaps &&
+		m.versionVector.getReservedNumber(entryFingerprintOffer) > m.state.versionVector.getReservedNumber(entryFingerprintOffer)
+	m.result.NeedsFingerprints = m.senderFingerprints == nil && (m.result.HasPathGap || hasNewOffer)
+	if m.result.NeedsFingerprints && !m.options.DefersFingerprints {
+		return ErrFingerprintsOmitted
+	}
+	return nil
+}
+
+// entryFingerprintOffer counts the calls of OfferFingerprints. Followed by a revision id, it is 1 if that was the winner at one.
+const entryFingerprintOffer = auxiliaryPrefix + "fingerprints/"
+
+// OfferFingerprints changes s so that a server with the version vector remote requests the fingerprints when it merges s.
+// It does so once for each winner, and reports whether it has.
+func (s *State) OfferFingerprints(remote VersionVector) bool {
+	name := entryFingerprintOffer + s.Winner().ID.String()
+	if s.versionVector.getReservedNumber(name) > 0 {
 		return false
 	}
+	s.raiseReservedNumber(name, 1)
+	s.raiseReservedNumber(entryFingerprintOffer, remote.getReservedNumber(entryFingerprintOffer)+1)
+	return true
+}
+
+// hasPrunedLeafOf reports whether the fingerprints of t include the winner of s.
+func (t *Transfer) hasPrunedLeafOf(s *State) (found bool) {
+	if winner := s.Winner(); winner != nil && len(t.fingerprints) > 0 {
+		expected := winner.ID.Fingerprint()
+		t.fingerprints.Visit(func(_, fingerprint uint64) { found = found || fingerprint == expected })
+	}
+	return found
+}
+
+// hasPathGap reports whether the path of an added leaf starts above ids that this node has never seen.
+// Unless revs_limit is 1, a leaf without a path is usually an imported one, whose sender has not seen them either.
+func (m *merger) hasPathGap() bool {
 	for index := range m.incoming {
 		b := &m.incoming[index]
 		if !b.isAdded() || b.ancestors.count == 0 && m.options.getMaxAncestors() > 0 || b.getPath().getRootGeneration() == 1 {

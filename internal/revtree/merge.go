@@ -88,8 +88,8 @@ func (m *merger) run() (Result, error) {
 	if m.isListing {
 		return Result{}, ErrPathsOmitted
 	}
-	if m.lacksFingerprints() {
-		return Result{}, ErrFingerprintsOmitted
+	if err := m.checkFingerprints(); err != nil {
+		return Result{}, err
 	}
 	if m.options.OnPrune != nil {
 		m.senderFingerprints.Visit(m.options.OnPrune)

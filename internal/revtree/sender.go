@@ -42,7 +42,7 @@ func (s *State) IsRelated(t *Transfer) bool {
 
 // SharesRevision is the part of IsRelated that compares revision ids.
 func (s *State) SharesRevision(t *Transfer) bool {
-	if len(t.sharedLeaves) > 0 {
+	if len(t.sharedLeaves) > 0 || t.hasPrunedLeafOf(s) {
 		return true
 	}
 	for index := range t.branches {

@@ -113,9 +113,9 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 	options.LoadContent, options.RepeatsSketch = admitter.loadContent, !batch.FromUpstream
 	options.ExceedsFloat64 = document.ExceedsFloat64
 	// A node with edits of its own pushes its leaves, and the sender then consults the fingerprints itself.
-	options.ToleratesGaps = !t.database.isHub()
-	options.RequiresFingerprints = batch.RequiresFingerprints && (h.isTrusted() || h.access.Tier != TierDevice) &&
-		(!options.ToleratesGaps || batch.FromUpstream && c.isPulledOnly())
+	options.ToleratesGaps = !t.database.isHub() && (batch.FromUpstream || batch.FromHub || t.database.engine.store.options.Profile == ProfileTablet)
+	options.RequiresFingerprints = batch.RequiresFingerprints && (!options.ToleratesGaps || batch.FromUpstream && c.isPulledOnly())
+	options.DefersFingerprints = !batch.FromHub && !batch.FromDepot && len(incoming.Transfer) > maxRepeatedTransferBytes
 	// A node that only forwards the document leaves this to its upstream: it would drop its dot with
 	// the state, and add another at the sender's next push.
 	if !h.trustsLeaves() && len(removedVersionVector) == 0 && t.isInSubscription(c, transfer) {
@@ -152,6 +152,8 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 	merged.Changed = merged.Changed || isSalvaged || c.isHidden && batch.FromUpstream
 	admitter.writeMissingMarkers(!batch.FromUpstream && !batch.IsAbsenceUnconfirmed || t.database.isHub())
 	t.noteResult(c, merged)
+	result.NeedsFingerprints = merged.NeedsFingerprints
+	c.hasNewPathGap = c.hasNewPathGap || merged.HasPathGap && t.database.isHub()
 	if merged.Changed {
 		c.mergedBy, c.isFromUpstream = h, c.isFromUpstream || batch.FromUpstream || batch.FromHub && h.access.Tier == TierHub
 	}

@@ -57,6 +57,8 @@ type change struct {
 	isHidden, isEvictedVersionReplicated, hasOwnEdit bool
 	// isFromClient is set by a change that a client has replicated, and isFromUpstream by one of an upstream.
 	isFromClient, isFromUpstream bool
+	// hasNewPathGap sets layout.FlagPathGap.
+	hasNewPathGap bool
 
 	// isModified gives the document a new sequence. isRewritten only replaces its record,
 	// for a change of paths that leaves the digest as it was.
@@ -276,7 +278,7 @@ func (c *change) buildNextHeader(subscription layout.ChannelSet) {
 	} else {
 		c.next = buildHeader(c.state, c.getHistory())
 	}
-	c.next.AddLocalFlags(c.computeReassignedFlag() | c.computeRemovalFlags(subscription) | c.computeForwardedFlag(subscription) | c.computeLocalCreationFlag(subscription))
+	c.next.AddLocalFlags(c.computeReassignedFlag() | c.computePathGapFlag() | c.computeRemovalFlags(subscription) | c.computeForwardedFlag(subscription) | c.computeLocalCreationFlag(subscription))
 	// The indexes of a record from a release without the register may disagree with its state.
 	c.isModified = c.isModified || !slices.Equal(c.next.Channels, c.previous.Channels) || (c.next.Flags^c.previous.Flags)&layout.FlagConflicted != 0
 }

@@ -280,7 +280,7 @@ func (s *transferSource) buildRemoval(r *reader, request *TransferRequest, point
 	if err != nil {
 		return nil, err
 	}
-	removal := &Removal{VersionVector: versionVector}
+	removal := &Removal{VersionVector: versionVector, RequestsFingerprints: isKnown && s.handle.maySupplyFingerprints(request.ID, pointer)}
 	r.database.relayConfirmation(request.ID, pointer, removal)
 	versionVector = removal.VersionVector
 	if !isKnown {

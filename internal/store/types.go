@@ -250,6 +250,8 @@ type Removal struct {
 	// IsComplete is set if the sender holds every subscribed channel, so that the document has moved
 	// into none of them. Confirmed implies it.
 	IsComplete bool
+	// RequestsFingerprints asks the receiver to upload its fingerprints before it drops the document.
+	RequestsFingerprints bool
 	// IsDiscarded tells that VersionVector is a Transfer.Discarded. The fields above then have no meaning.
 	IsDiscarded bool
 	// MissingChannels are the subscribed channels that the sender does not hold.
@@ -275,6 +277,8 @@ type MergeResult struct {
 	Changed, Dropped bool
 	// HasSupersededLeaf is that of revtree.Result.
 	HasSupersededLeaf bool
+	// NeedsFingerprints tells that the state is merged, and must be requested again with its fingerprints.
+	NeedsFingerprints bool
 	// ConflictChannels has the current channels if a client has changed a document that has several leaves, and is otherwise nil.
 	ConflictChannels []string
 	// If IsIncomplete is set, nothing was stored. The caller stages what is missing, which may be
@@ -297,7 +301,7 @@ type MergeBatch struct {
 	FromUpstream bool
 	// LeavesAttachments, with FromUpstream, merges leaves without the content that the database lacks. A hub ignores it.
 	LeavesAttachments bool
-	// RequiresFingerprints is that of revtree.Options. It is ignored for a device.
+	// RequiresFingerprints is that of revtree.Options.
 	RequiresFingerprints bool
 	// FromOldDevice and FromOldServer are residency.Link.IsOldDevice and IsOldServer.
 	FromOldDevice, FromOldServer bool

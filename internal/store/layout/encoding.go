@@ -28,9 +28,10 @@ const (
 	FlagAmbiguousWinner             // see revtree.State.HasAmbiguousWinner
 	FlagForwarded                   // a client has pushed the document, which was never in the subscription
 	FlagLocalCreation               // the state began with a write or a client's push, and no upstream has changed it
+	FlagPathGap                     // hubs only: another server may have fingerprints that this one lacks
 
 	// localFlags cannot be derived from the state, so the record stores them.
-	localFlags = FlagReassigned | FlagHidden | FlagPulledOnly | FlagReplicated | FlagForwarded | FlagLocalCreation
+	localFlags = FlagReassigned | FlagHidden | FlagPulledOnly | FlagReplicated | FlagForwarded | FlagLocalCreation | FlagPathGap
 )
 
 func AppendField[T string | []byte](dst []byte, field T) []byte {
