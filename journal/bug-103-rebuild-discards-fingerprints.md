@@ -12,3 +12,5 @@ be later than the page.
 **Cost.** One lookup for each page in a rebuild.
 
 A hub with a replaced disk gets the fingerprints from its peer; see [bug 26](bug-26-evicted-fingerprint.md).
+If a depot without them refills it first, the peer's equal state is never transferred. The conflict then lasts until the hubs sync, or for good if the peer loses its disk too:
+`TestReplacedHubGetsItsPeersFingerprintsAfterADepotHasRefilledIt` is expected to fail.

@@ -20,6 +20,9 @@ and also after the document has grown. So a random value or a flipped high bit n
 
 **Cost.** One comparison for each received entry; not timed.
 
+**Two bodies that never converged.** In simulation seed 124014309, one version of a revision had only the device's dot, because a depot that merely forwards adds none. An inflated counter then removed the other version's own dot,
+and the digests were equal. A merge now compares the contents before it removes such a dot: `TestContentsAreComparedBeforeAnInflatedCounterRemovesTheOnlyDistinctDot`. The seed passes with that change alone.
+
 **Left.** Each of the first two has a test that is expected to fail.
 
 - A wrong counter within the bound that also passes its checksum. An honest device that carries a depot's pruned edits sends the same bytes. A leaf with an inflated generation widens the bound.

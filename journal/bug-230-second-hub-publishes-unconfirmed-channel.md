@@ -9,3 +9,6 @@
 **Fix.** The node falls back on the sender's current channels, and a hub only on the confirmed ones, or else on its own.
 
 **Test.** `TestSecondHubPublishesNothingInAnUnconfirmedChannel`. **Cost.** None.
+
+The tester of this fix found the same in a one-shot sync, where the sending hub's grants confirmed the channel. So did those of a native tablet that carried the edit and may write that channel.
+A merge now confirms only a channel that is current on the sender: `TestCarrierConfirmsNoChannelOfAnothersEdit`.

@@ -25,9 +25,19 @@ Keeping the fingerprints with the eviction marker was rejected on paper: a node 
 Tests: `TestHubGetsTheFingerprintsOfAnotherServer`, `TestSendersFingerprintDiscardsALocalLeaf`.
 Cost: a capability. Such a document travels twice, with up to 2 MiB of fingerprints. By calculation a replaced hub fetches up to 6 GB more for 40,000 hot documents; that was not timed.
 
-**Left.** After 16,384 later edits the fingerprint is gone: `TestIdenticalEditIsRecognizedAfterAnyNumberOfEdits` is expected to fail. No bounded record can do better. The two copies share only
-their id, and a node that has forgotten it cannot tell it from a real offline edit, which it must keep. Ids that only a tablet, or a server of 0.3.0 or earlier, has pruned reach no hub.
+The tester of that fix showed that no hub asked at a `revs_limit` of 1: `TestHubGetsFingerprintsAtARevsLimitOfOne`.
 
-The tester of this fix found that a hub asks only when a server's transfer adds the leaf. If a tablet carries the state there first, or a depot that has no fingerprints of it refills a replaced hub,
-the equal state of the server that has them is never transferred. `TestHubGetsTheFingerprintsOfAStateThatATabletHasCarried` is expected to fail. Not yet tried: the hub would store the gap, and request the document from each server.
-That tester also showed that no hub asked at a `revs_limit` of 1, which is fixed: `TestHubGetsFingerprintsAtARevsLimitOfOne`.
+**Fingerprints of tablets.** Hubs and depots now ask their tablets too. That trusts a tablet no more than before, since a path makes the same claim. A fingerprint of the stored winner also relates two states, so that the routing rules see no second creation.
+The first version refused every such transfer, and `TestContentThatIsReplacedFasterThanItTransfersAdvances` failed: a large state crossed a slow link twice. A tablet's transfer of over 32 KiB is therefore merged first, and its fingerprints follow.
+Tests: `TestHubGetsTheFingerprintsOfATablet`, `TestHubGetsTheFingerprintsOfATabletsLargeDocument`. Cost: one more round trip for a catch-up that brings over `revs_limit` new edits of a document.
+
+**A state that a tablet has carried.** The depot that has the fingerprints then has nothing to upload. A hub now flags each document in which it has met a gap, and its removal tells that to a server that may write the document.
+One with own edits and fingerprints hides it and raises an entry of the version vector. No removal covers it until it has uploaded, and each server that sees the entry rise asks for the fingerprints, so both hubs have them before the drop.
+Requesting the document from each server was rejected on paper: the depot drops it in its first round trip. Test: `TestDepotUploadsTheFingerprintsOfACarriedStateBeforeItDropsIt`.
+With real processes and two hubs, 6 of 6 orders had the false conflict before, and none after, on either hub. Cost: a flag in format 4, and for such a drop one more upload and two entries.
+
+**Left.** After 16,384 later edits the fingerprint is gone: `TestIdenticalEditIsRecognizedAfterAnyNumberOfEdits` is expected to fail. No bounded record can do better. The two copies share only
+their id, and a node that has forgotten it cannot tell it from a real offline edit, which it must keep. The same holds for the ids that a tablet has evicted. Those that only nodes of 0.3.0 or earlier have pruned reach no hub.
+
+While the depot of a carried state still holds the document, only it has the fingerprints. The conflict then lasts until its next sync, or for good if it loses its disk first:
+`TestHubGetsTheFingerprintsOfAStateThatATabletHasCarried` is expected to fail.

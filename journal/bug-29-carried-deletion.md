@@ -19,3 +19,4 @@ entry that its upstream never gets, so the coverage of its uploads, and of any p
 **Rejected.** Marking each deletion in the state: a re-creation on 0.2.0 would become a false delete conflict.
 
 **Left.** A carrier of 0.3.0 or earlier that has no edit of its own still joins the two without raising the counter; see [bug 144](bug-144-old-node-hides-deletion.md).
+If an edit preceded the deletion, the result equals a conflict that the carrier has resolved. The scenario `old_carrier_joins_deletion` is expected to fail.

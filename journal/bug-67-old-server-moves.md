@@ -13,7 +13,8 @@
 A return to a former channel is evident from the [assigning revision](bug-68-old-tablet-moves.md), or if it extends the assigned leaf, which also covers an assignment by 0.3.0.
 
 **Left.** If an earlier release made the assignment, no assigning revision is recorded. An old server's return to a former channel then loses to a concurrent edit.
-The scenario `old_server_return_after_unrecorded_revision` is expected to fail.
+The scenario `old_server_return_after_unrecorded_revision` is expected to fail. Recording the revision when an upgraded node enters the move passed it, but caused a leak: the old server
+also stores the former crew's next write on its own handover, which then took the order back with the new crew's edit. Both give the same tree, and only the old server knew the author.
 
 A tester of this fix found that it misrouted one case that 0.3.0 had right. A tombstone names no channel, so a document that an old server had deleted went to the channels that
 are new since the assignment, even if the server had moved it back or had only added them. A plain move and a deletion leave the same state, so no rule can route the tombstone itself.

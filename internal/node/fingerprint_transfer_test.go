@@ -172,3 +172,21 @@ func TestHubGetsTheFingerprintsOfATabletsLargeDocument(t *testing.T) {
 		})
 	}
 }
+
+func TestReplacedHubGetsItsPeersFingerprintsAfterADepotHasRefilledIt(t *testing.T) {
+	knownbug.ExpectFailure(t, 103, "hub holds generations [32 2]")
+	runResumeTest(t, func(f *resumeFixture) {
+		peer := f.add("peer", node.RoleHub, node.Link{Upstreams: buildURLs("hub"), Manual: true})
+		peer.sync()
+		f.editPastIdenticalRevision(peer, 32, 0)
+		depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("peer", "hub"), Manual: true})
+		for _, f.unreachable = range []string{"hub", "peer", ""} {
+			depot.sync()
+		}
+		f.hub.requireGenerations("order", 32)
+		peer.sync()
+		peer.stop()
+		f.tablet.sync()
+		f.hub.requireGenerations("order", 32)
+	})
+}

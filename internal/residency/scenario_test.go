@@ -223,6 +223,7 @@ func TestOpenScenarios(t *testing.T) {
 		failure   string
 	}{
 		{"old_deletion_after_edit", 144, "expect hub a delete-conflict: actual [a]"},
+		{"second_creation_refills_hub", 271, "expect empty-hub a conflict: actual [b conflict]"},
 		{"restatement_without_rank", 61, "expect hub d conflict: actual [b conflict]"},
 		{"old_server_joined_conflict", 63, "expect hub b conflict: actual [a,b conflict]"},
 		{"old_server_return_after_unrecorded_revision", 67, "expect hub a conflict: actual [b conflict]"},

@@ -152,6 +152,8 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 	merged.Changed = merged.Changed || isSalvaged || c.isHidden && batch.FromUpstream
 	admitter.writeMissingMarkers(!batch.FromUpstream && !batch.IsAbsenceUnconfirmed || t.database.isHub())
 	t.noteResult(c, merged)
+	// The sender's fingerprints may be all that is new, and they commit only with a record.
+	c.isRewritten = c.isRewritten || !merged.Changed && c.hasStoredFingerprints() && len(c.getPrunedRevisions()) > 0
 	result.NeedsFingerprints = merged.NeedsFingerprints
 	c.hasNewPathGap = c.hasNewPathGap || merged.HasPathGap && t.database.isHub()
 	if merged.Changed {
