@@ -30,7 +30,7 @@ An export is no snapshot of a database that is being written; a backup is.`,
 		Args:    validateDatabaseArguments(1, 2),
 	}, func(ctx context.Context, c *client.Client, arguments []string) error {
 		path := getArgument(arguments, 1)
-		e := exporter{client: c, database: arguments[0]}
+		e := exporter{client: c, database: arguments[0], diagnostics: g.command.ErrOrStderr()}
 		err := writeOutput(g.command, path, func(w io.Writer) error {
 			e.output = &exportWriter{output: w}
 			export := e.exportWinners
@@ -42,10 +42,13 @@ An export is no snapshot of a database that is being written; a backup is.`,
 			}
 			return e.output.flush(0)
 		})
-		if err != nil || path == "-" {
-			return err
+		if err == nil && path != "-" {
+			err = g.printResult(g.command, map[string]int{"exported": e.lineCount}, func(w io.Writer) { fmt.Fprintf(w, "Exported %d lines.\n", e.lineCount) })
 		}
-		return g.printResult(g.command, map[string]int{"exported": e.lineCount}, func(w io.Writer) { fmt.Fprintf(w, "Exported %d lines.\n", e.lineCount) })
+		if err == nil && e.missingCount > 0 {
+			return newExitError(exitUnavailable, "the export has every document, but lacks the content of %d attachments; import refuses those lines", e.missingCount)
+		}
+		return err
 	})
 	command.Flags().BoolVar(&withHistory, "history", false, "export every leaf with its revision history")
 	return command
@@ -56,10 +59,13 @@ type exporter struct {
 	database  string
 	output    *exportWriter
 	lineCount int
+	// diagnostics names each of the missingCount attachments that are exported as stubs.
+	diagnostics  io.Writer
+	missingCount int
 }
 
 func (e *exporter) exportWinners(ctx context.Context) error {
-	path := client.JoinPath(e.database, "_all_docs") + "?include_docs=true&conflicts=true&attachments=true"
+	path := client.JoinPath(e.database, "_all_docs") + "?include_docs=true&conflicts=true&attachments=true&stub_missing=true"
 	return e.copyDocuments(ctx, http.MethodGet, path, nil, "doc")
 }
 
@@ -78,7 +84,7 @@ func (e *exporter) exportLeaves(ctx context.Context) error {
 		}
 		request, err := json.Marshal(map[string]any{"docs": page.Results})
 		if err == nil {
-			err = e.copyDocuments(ctx, http.MethodPost, client.JoinPath(e.database, "_bulk_get")+"?revs=true&routing=true&attachments=true", request, "ok")
+			err = e.copyDocuments(ctx, http.MethodPost, client.JoinPath(e.database, "_bulk_get")+"?revs=true&routing=true&attachments=true&stub_missing=true", request, "ok")
 		}
 		if err != nil || len(page.Results) < pageLength {
 			return err
@@ -115,7 +121,7 @@ func (e *exporter) copyDocuments(ctx context.Context, method, path string, reque
 			}
 			if value.Kind() == '{' {
 				e.lineCount++
-				if err := e.output.add(value); err != nil {
+				if err := errors.Join(e.reportStubs(value), e.output.add(value)); err != nil {
 					return err
 				}
 			}

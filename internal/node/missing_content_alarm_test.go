@@ -9,6 +9,7 @@ import (
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/bubbletest"
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -134,6 +135,14 @@ func TestInterruptedSearchEndsInTheNextSync(t *testing.T) {
 		tablet.sync()
 		hub.requireAttachments("a", "2 photo")
 		hub.requireFindingCount(1)
+	})
+}
+
+func TestUnreachableHolderCausesNoAlarm(t *testing.T) {
+	knownbug.ExpectFailure(t, 226, "the alarm of hub-1 has 1 findings")
+	runWithInterruptedSearch(t, func(_ *testing.T, hub, _, tablet *member, _ revtree.Attachment) {
+		tablet.sync()
+		hub.requireFindingCount(0)
 	})
 }
 
