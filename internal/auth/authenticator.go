@@ -18,6 +18,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
@@ -79,6 +80,7 @@ type Options struct {
 // Authenticator is safe for concurrent use.
 type Authenticator struct {
 	options       Options
+	startTime     time.Time
 	sessionSecret []byte
 	sessionMACs   sync.Pool // of HMACs keyed with sessionSecret
 	admin         *account  // nil if not configured
@@ -95,6 +97,8 @@ type Authenticator struct {
 	// reportedDepots holds the names that have returned their signed revocations, and unreportedDepot one that had not.
 	reportedDepots  sync.Map
 	unreportedDepot atomic.Pointer[string]
+	// ownUserReporters holds the names that have sent all their SignedRevocationPage.OwnUsers.
+	ownUserReporters sync.Map
 
 	// writeMutex serializes management operations and guards the next three fields. It is a channel because it
 	// is held during fsync, for which a simulated clock must advance.
@@ -137,6 +141,7 @@ func New(options Options) (*Authenticator, error) {
 	}
 	a := &Authenticator{
 		options:     options,
+		startTime:   time.Now(),
 		unknownUser: newAccount("", userRecord{}),
 		logins:      newLoginLimiter(),
 		tokens:      newCache[[32]byte, *Principal](tokenCacheSize),
@@ -168,6 +173,9 @@ func New(options Options) (*Authenticator, error) {
 	if options.Role == RoleHub {
 		// A node with a full disk must still start; Issue and AcceptSignedRevocations try again.
 		_, _ = a.updateLossTime(), a.recordUpgrade()
+		if err := a.reconcileKeyCopy(); err != nil {
+			options.Logger.Error("cannot compare the signing keys with their copy", "error", err)
+		}
 		if err := a.prepareSigningKeys(); err != nil {
 			options.Logger.Error("signing keys are not published", "error", err)
 		} else if err := a.signMissingSignedRevocations(); err != nil {

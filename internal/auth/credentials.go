@@ -169,7 +169,7 @@ func (a *Authenticator) addEnrolment(batch *recordBatch, credential Credential, 
 	}
 	addUpdate(batch, previous.credential, credentialRecord{
 		Role: credential.Role, Grants: credential.Grants, EnrolledAt: enrolledAt,
-		IssuerKeyID: a.signingKeys[0].id, FormerGrants: former, ValidSince: validSince,
+		IssuerKeyID: a.signingKeys[0].id, FormerGrants: former, ValidSince: validSince, IsReplacement: replace,
 	})
 	return claims{
 		RegisteredClaims: jwt.RegisteredClaims{Subject: credential.Name},

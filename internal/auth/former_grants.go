@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"reflect"
 	"slices"
 	"time"
@@ -35,6 +36,22 @@ func (r credentialRecord) listReplacedGrants(next Grants, replacedAt int64) []fo
 		return f.hasExpired() || len(f.Grants) == 0 || reflect.DeepEqual(f.Grants, next)
 	})
 	return former[:min(len(former), maxFormerGrants)]
+}
+
+// mergeFormerGrants adds to those of r the grants of earlier, a concurrent record that r has replaced without having seen it.
+func (r credentialRecord) mergeFormerGrants(earlier credentialRecord) []formerGrants {
+	// A depot keeps a record that a restored hub has lost for good, and later replacements must not renew its grants.
+	if !r.IsReplacement || earlier.ValidSince < r.ValidSince || earlier.EnrolledAt < r.EnrolledAt-FormerGrantLifetime.Milliseconds() {
+		return r.FormerGrants
+	}
+	merged := slices.Clone(r.FormerGrants)
+	for _, f := range earlier.listReplacedGrants(r.Grants, r.EnrolledAt) {
+		if !slices.ContainsFunc(merged, func(known formerGrants) bool { return reflect.DeepEqual(known.Grants, f.Grants) }) {
+			merged = append(merged, f)
+		}
+	}
+	slices.SortStableFunc(merged, func(a, b formerGrants) int { return cmp.Compare(b.ReplacedAt, a.ReplacedAt) })
+	return merged[:min(len(merged), maxFormerGrants)]
 }
 
 // limitFormerGrants returns the unexpired elements of former, with a digest for the grants that do not fit into a token.

@@ -54,3 +54,34 @@ func checkFormerGrants(t *testing.T, role Role) {
 		requireFormerChannels(replace("crew-4"))
 	})
 }
+
+func TestConcurrentReplacementsKeepTheFormerGrantsOfBoth(t *testing.T) {
+	for isRevoked, expected := range map[bool][]string{false: {"crew-1", "crew-2"}, true: nil} {
+		bubbletest.Run(t, func(t *testing.T) {
+			replaceCredential := func(hub *Authenticator, channel string) store.Access {
+				time.Sleep(time.Second)
+				issued, err := hub.Issue(IssueRequest{Credentials: []Credential{{Name: "tablet-1", Grants: Grants{"orders": {Write: []string{channel}}}}}, Replace: true})
+				require.NoError(t, err)
+				access, _ := requireValidToken(t, hub, issued[0].Token).Access("orders")
+				return access
+			}
+			hub := openAuthenticator(t, Options{})
+			replaceCredential(hub, "crew-1")
+			peer := copyNode(t, hub, RoleHub)
+			if isRevoked {
+				require.NoError(t, peer.Revoke("tablet-1", false))
+			}
+			replaceCredential(hub, "crew-2")
+			current := replaceCredential(peer, "crew-3")
+			replicateRecords(t, peer, hub)
+			former, err := hub.ListFormerAccess("orders", current)
+			var channels []string
+			for _, access := range former {
+				channels = append(channels, access.Write...)
+			}
+			if slices.Sort(channels); err != nil || !slices.Equal(channels, expected) {
+				t.Errorf("isRevoked=%t: ListFormerAccess() has the channels %q and error %v, expected %q", isRevoked, channels, err, expected)
+			}
+		})
+	}
+}

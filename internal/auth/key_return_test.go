@@ -21,13 +21,15 @@ type revocationTransport struct {
 
 func (r revocationTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	reply, err := r.hub.GetSignedRevocationDigest()
+	sender := &Principal{Name: "depot-1", claims: new(claims)}
+	reply.Writer = r.hub.FindUnreportedWriter(sender)
 	if r.omitsKeyIDs {
 		reply.KeyIDs = nil
 	}
 	var page SignedRevocationPage
 	if err == nil && request.Method == http.MethodPost {
 		if err = json.UnmarshalRead(request.Body, &page); err == nil {
-			err = r.hub.AcceptSignedRevocations(&Principal{Name: "depot-1"}, page)
+			err = r.hub.AcceptSignedRevocations(sender, page)
 		}
 		r.afterPage()
 	}

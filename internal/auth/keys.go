@@ -74,7 +74,10 @@ func (a *Authenticator) prepareSigningKeys() error {
 		return err
 	}
 	a.attestationSigner.Store(&AttestationSigner{keyPrefix + keys[0].id, keys[0].privateKey})
-	return nil
+	if len(batch.edits) == 0 {
+		return nil
+	}
+	return a.reconcileKeyCopy()
 }
 
 func getCurrentSecond() time.Time { return time.Now().UTC().Truncate(time.Second) }
@@ -137,7 +140,7 @@ func (a *Authenticator) updateKey(keyID string, update func(*keyRecord)) error {
 	if err := a.replica.commit(&batch); err != nil {
 		return err
 	}
-	return a.prepareSigningKeys()
+	return errors.Join(a.prepareSigningKeys(), a.reconcileKeyCopy())
 }
 
 // KeyInfo describes a published signing key.

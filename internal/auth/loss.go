@@ -18,6 +18,8 @@ const (
 	upgradeTimeKey = "auth/upgrade-time"
 	// reportedLossPrefix is followed by the name of a depot that has completed a report since that loss.
 	reportedLossPrefix = "auth/reported-loss/"
+	// reportedUsersPrefix is the same for a report with users and grants, which a depot of version 0.3.0 omits.
+	reportedUsersPrefix = "auth/reported-users/"
 )
 
 // isFirstCatchUpKey holds true if every recovery so far was a first catch-up, which is a loss only if a disk was replaced.
@@ -85,11 +87,11 @@ func (a *Authenticator) FindUnreportedLoss(depotName string) (lossTime int64, er
 	}
 	a.writeMutex <- struct{}{}
 	defer a.unlockWrites()
-	return a.findUnreportedLoss(depotName)
+	return a.findUnreportedLoss(reportedUsersPrefix + depotName)
 }
 
-// findUnreportedLoss requires writeMutex.
-func (a *Authenticator) findUnreportedLoss(depotName string) (lossTime int64, err error) {
+// findUnreportedLoss compares the loss with the metadata at reportKey. It requires writeMutex.
+func (a *Authenticator) findUnreportedLoss(reportKey string) (lossTime int64, err error) {
 	if err := a.updateLossTime(); err != nil {
 		return 0, err
 	}
@@ -100,20 +102,27 @@ func (a *Authenticator) findUnreportedLoss(depotName string) (lossTime int64, er
 		}
 	}
 	var reportedTime int64
-	if _, err := database.DecodeMetadata(reportedLossPrefix+depotName, &reportedTime); err != nil || reportedTime == lossTime {
+	if _, err := database.DecodeMetadata(reportKey, &reportedTime); err != nil || reportedTime == lossTime {
 		return 0, err
 	}
 	return lossTime, nil
 }
 
-// acceptLossReport applies the parts of page that answer lossTime. It requires writeMutex.
-func (a *Authenticator) acceptLossReport(depotName string, page SignedRevocationPage, lossTime int64) error {
+// acceptLossReport applies the parts of page that answer FindUnreportedLoss. It requires writeMutex.
+func (a *Authenticator) acceptLossReport(depotName string, page SignedRevocationPage) error {
+	lossTime, err := a.findUnreportedLoss(reportedUsersPrefix + depotName)
+	if err != nil || lossTime == 0 {
+		return err
+	}
 	var entries []store.MetadataEntry
 	if len(page.Grants) > 0 {
 		entries = append(entries, store.EncodeMetadata(returnedGrantsPrefix+page.Grants.computeDigest(), page.Grants))
 	}
-	if page.IsLast {
+	if page.IsLast || page.AreUsersFinal {
 		entries = append(entries, store.EncodeMetadata(reportedLossPrefix+depotName, lossTime))
+	}
+	if page.AreUsersFinal {
+		entries = append(entries, store.EncodeMetadata(reportedUsersPrefix+depotName, lossTime))
 	}
 	if err := a.storeUnknownUsers(page.Users, lossTime); err != nil {
 		return err

@@ -114,8 +114,9 @@ type UserVersion struct {
 
 // userLeaves collects the leaves of a userRecord, winner first.
 type userLeaves struct {
-	UpdatedAt int64 `json:"updated_at_ms"`
-	Removed   bool  `json:"removed"`
+	UpdatedAt int64  `json:"updated_at_ms"`
+	Removed   bool   `json:"removed"`
+	Writer    string `json:"writer"`
 	losers    []userLeaves
 }
 
@@ -124,8 +125,8 @@ func (v userLeaves) mergeConflict(loser userLeaves) userLeaves {
 	return v
 }
 
-// listUserVersions returns the versions that precede lossTime, by name.
-func (a *Authenticator) listUserVersions(lossTime int64) (versions []UserVersion, err error) {
+// listUserVersions returns the versions for which isIncluded holds, by name.
+func (a *Authenticator) listUserVersions(isIncluded func(leaf userLeaves) bool) (versions []UserVersion, err error) {
 	handle := a.replica.handle.Load()
 	var readErrors []error
 	err = listRecords(handle, userPrefix, func(name string, _ userLeaves) {
@@ -133,7 +134,7 @@ func (a *Authenticator) listUserVersions(lossTime int64) (versions []UserVersion
 		readErrors = append(readErrors, err)
 		leaves := append([]userLeaves{stored.value}, stored.value.losers...)
 		for index, revision := range stored.leaves {
-			if leaf := leaves[index]; leaf.UpdatedAt <= lossTime {
+			if leaf := leaves[index]; isIncluded(leaf) {
 				versions = append(versions, UserVersion{name, revision, leaf.UpdatedAt, leaf.Removed})
 			}
 		}
@@ -211,6 +212,31 @@ func (a *Authenticator) storeUnknownUsers(versions []UserVersion, lossTime int64
 		return nil
 	}
 	return a.replica.handle.Load().Database().PutMetadata(entries...)
+}
+
+// FindUnreportedWriter returns this hub's name, or "" if sender has reported to this process the versions of users that
+// the hub wrote. A hub that lacks one has lost it, as on a volume snapshot, of which it has no other sign.
+// A sender with a password is not asked: it also reaches an empty hub that has not yet heard of its peer.
+func (a *Authenticator) FindUnreportedWriter(sender *Principal) string {
+	if _, hasReported := a.ownUserReporters.Load(sender.Name); hasReported || a.options.Role != RoleHub || sender.claims == nil {
+		return ""
+	}
+	return a.options.NodeName
+}
+
+// acceptOwnUsers applies the parts of page that answer FindUnreportedWriter. It requires writeMutex.
+func (a *Authenticator) acceptOwnUsers(sender *Principal, page SignedRevocationPage) error {
+	if a.FindUnreportedWriter(sender) == "" {
+		return nil
+	}
+	if err := a.storeUnknownUsers(page.OwnUsers, a.startTime.UnixMilli()); err != nil || !page.AreOwnUsersFinal {
+		return err
+	}
+	if err := a.supersedeLostUsers(); err != nil {
+		return err
+	}
+	a.ownUserReporters.Store(sender.Name, true)
+	return nil
 }
 
 // SupersedeLostUsers must follow each change of the result of the PeerCheck. It does nothing on a depot.

@@ -89,3 +89,57 @@ func TestRenamedHubSupersedesAVersionThatWasLostBeforeItsUpgrade(t *testing.T) {
 		requireOnlyPassword(t, depot, oldPassword, channels[:1])
 	})
 }
+
+func TestHubOnASnapshotSupersedesOnlyTheUsersThatItWrote(t *testing.T) {
+	for name, expectedChannels := range map[string][]string{"hub-1": {"a"}, "hub-2": {"a", "b"}} {
+		synctest.Test(t, func(t *testing.T) {
+			hub := openAuthenticator(t, Options{NodeName: "hub-1"})
+			userChange{password: oldPassword, channels: []string{"a"}}.applyTo(t, hub)
+			snapshot := copyNode(t, hub, RoleDepot)
+			writer := openAuthenticator(t, Options{NodeName: name, Store: hub.options.Store})
+			userChange{channels: []string{"a", "b"}}.applyTo(t, writer)
+			require.NoError(t, writer.PutUser(t.Context(), User{Name: "contractor", Admin: true}, oldPassword))
+			depot := copyNode(t, writer, RoleDepot)
+			for range 2 {
+				hub = openAuthenticator(t, Options{NodeName: "hub-1", Store: snapshot.options.Store})
+				revocationTransport{hub: hub, afterPage: func() {}}.deliverReport(t, depot)
+				replicateRecords(t, hub, depot)
+			}
+			requireOnlyPassword(t, depot, oldPassword, expectedChannels)
+			if _, err := authenticateBasic(depot, "192.0.2.1:1", "contractor", oldPassword); (err == nil) != (name == "hub-2") {
+				t.Errorf("login of the user that %s wrote: error %v, expected only that of hub-2 to be accepted", name, err)
+			}
+		})
+	}
+}
+
+func TestReportOfAnEarlierDepotLeavesItsUsersUnreported(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hub := openAuthenticator(t, Options{})
+		restored := copyNode(t, hub, RoleHub)
+		userChange{password: oldPassword, channels: []string{"a"}}.applyTo(t, hub)
+		depot := copyNode(t, hub, RoleDepot)
+		restored.lossTime.Store(time.Now().UnixMilli())
+		require.NoError(t, restored.AcceptSignedRevocations(&Principal{Name: "depot-1"}, SignedRevocationPage{IsLast: true}))
+		deliverLossReport(t, depot, restored)
+		replicateRecords(t, restored, depot)
+		requireOnlyPassword(t, depot, "", nil)
+		if lossTime, err := restored.FindUnreportedLoss("depot-1"); err != nil || lossTime != 0 {
+			t.Errorf("FindUnreportedLoss() = %d, %v after a whole report, expected 0", lossTime, err)
+		}
+	})
+}
+
+func TestServerCredentialFollowsTheSignedRevocationOfALostKey(t *testing.T) {
+	hub, restored := openAuthenticator(t, Options{}), openAuthenticator(t, Options{})
+	credential, _ := ParseServerCredential(FormatServerCredential(issueToken(t, hub, "hub-2")))
+	depot := copyNode(t, hub, RoleDepot)
+	records := depot.replica.handle.Load().Database()
+	require.NoError(t, credential.CheckNotRevoked(records))
+	restored.lossTime.Store(time.Now().UnixMilli())
+	require.NoError(t, restored.RevokeKey(credential.KeyID))
+	replicateRecords(t, restored, depot)
+	if credential.CheckNotRevoked(records) == nil {
+		t.Errorf("CheckNotRevoked() = nil after the revocation of key %s, expected an error", credential.KeyID)
+	}
+}

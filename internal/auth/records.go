@@ -67,12 +67,15 @@ type credentialRecord struct {
 	// ValidSince is the time of the last revocation of the name that was no replacement, or 1 if there is none.
 	// It is 0 in a record that was rebuilt from a token, or written by version 0.3.0 or earlier.
 	ValidSince int64 `json:"valid_since_ms,omitzero"`
+	// IsReplacement tells that the enrolment has revoked all earlier ones, also those that its hub lacked.
+	IsReplacement bool `json:"replacement,omitzero"`
 }
 
 func (r credentialRecord) mergeConflict(loser credentialRecord) credentialRecord {
 	if loser.EnrolledAt > r.EnrolledAt {
-		return loser
+		r, loser = loser, r
 	}
+	r.FormerGrants = r.mergeFormerGrants(loser)
 	if loser.EnrolledAt == r.EnrolledAt {
 		for _, key := range loser.listAttestationKeys() {
 			r = r.addAttestationKey(key)

@@ -38,10 +38,13 @@ func (c ServerCredential) CheckNotRevoked(records *store.Database) error {
 	handle := records.WithAccess(store.FullAccess)
 	revocation, revocationError := readRecord[revocationRecord](handle, revocationPrefix+c.Name)
 	key, keyError := readRecord[keyRecord](handle, keyPrefix+c.KeyID)
-	if c.EnrolledAt < revocation.value.EnrolledBefore || key.value.Revoked {
+	// A hub that lacks the record of a key revokes it by a signed revocation alone.
+	signedKey, signedKeyError := readRecord[SignedRevocation](handle, signedRevocationPrefix+key.id)
+	signedName, signedNameError := readRecord[SignedRevocation](handle, signedRevocationPrefix+revocation.id)
+	if c.EnrolledAt < max(revocation.value.EnrolledBefore, signedName.value.Before) || key.value.Revoked || signedKey.exists() {
 		return fmt.Errorf("the server uses a token of %q that was revoked or replaced; install a valid one there", c.Name)
 	}
-	if err := errors.Join(revocationError, keyError); !errors.Is(err, store.ErrCorruption) {
+	if err := errors.Join(revocationError, keyError, signedKeyError, signedNameError); !errors.Is(err, store.ErrCorruption) {
 		return err
 	}
 	return nil // Only a sync repairs the record.

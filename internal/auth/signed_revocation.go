@@ -137,7 +137,7 @@ func (a *Authenticator) restoreAfterRepair() error {
 		return err
 	}
 	defer unlock()
-	return errors.Join(a.restoreSignedRevocations(a.replica.signedRevocations.listDifferent(nil)), a.prepareSigningKeys())
+	return errors.Join(a.reconcileKeyCopy(), a.restoreSignedRevocations(a.replica.signedRevocations.listDifferent(nil)), a.prepareSigningKeys())
 }
 
 // CheckNotRevoked fails if records, the database DatabaseName, says that name was revoked and has

@@ -26,6 +26,8 @@ type SignedRevocationDigest struct {
 	Digest []byte `json:"digest"`
 	// LossTime is the result of FindUnreportedLoss.
 	LossTime int64 `json:"loss_ms,omitzero"`
+	// Writer is the result of FindUnreportedWriter.
+	Writer string `json:"writer,omitzero"`
 	// KeyIDs lists the newest keys. A hub that omits it accepts no SignedRevocationPage.Keys.
 	KeyIDs []string `json:"key_ids,omitempty"`
 }
@@ -38,8 +40,13 @@ type SignedRevocationPage struct {
 	Keys         []EndorsedKey `json:"keys,omitempty"`
 	AreKeysFinal bool          `json:"keys_final,omitzero"`
 
-	// The remaining fields answer a LossTime. Users follows all signed revocations.
-	Users []UserVersion `json:"users,omitempty"`
+	// OwnUsers has the versions that SignedRevocationDigest.Writer wrote, and follows the last page of the other fields.
+	OwnUsers         []UserVersion `json:"own_users,omitempty"`
+	AreOwnUsersFinal bool          `json:"own_users_final,omitzero"`
+
+	// The remaining fields answer a LossTime. Users follows all signed revocations, and AreUsersFinal accompanies IsLast.
+	Users         []UserVersion `json:"users,omitempty"`
+	AreUsersFinal bool          `json:"users_final,omitzero"`
 	// GrantDigests describes long grants by the name of their credential, and Grants is one that the hub lacks.
 	GrantDigests map[string]string `json:"grant_digests,omitempty"`
 	Grants       Grants            `json:"grants,omitempty"`
@@ -61,7 +68,7 @@ func (a *Authenticator) GetSignedRevocationDigest() (SignedRevocationDigest, err
 
 // AcceptSignedRevocations durably applies those of page that a hub has signed or that precede a loss of keys, and logs the others.
 func (a *Authenticator) AcceptSignedRevocations(sender *Principal, page SignedRevocationPage) error {
-	if count := max(len(page.SignedRevocations), len(page.Users), len(page.GrantDigests)); count > maxPageSignedRevocations {
+	if count := max(len(page.SignedRevocations), len(page.Users), len(page.OwnUsers), len(page.GrantDigests)); count > maxPageSignedRevocations {
 		return fmt.Errorf("%w: a list of the page has %d elements, expected at most %d", ErrInvalidRequest, count, maxPageSignedRevocations)
 	}
 	if len(page.Keys) > maxListedKeyIDs {
@@ -72,7 +79,7 @@ func (a *Authenticator) AcceptSignedRevocations(sender *Principal, page SignedRe
 		return err
 	}
 	defer unlock()
-	lossTime, err := a.findUnreportedLoss(sender.Name)
+	lossTime, err := a.findUnreportedLoss(reportedLossPrefix + sender.Name)
 	if err != nil {
 		return err
 	}
@@ -113,10 +120,8 @@ func (a *Authenticator) AcceptSignedRevocations(sender *Principal, page SignedRe
 		a.options.Logger.Error("the signing keys that a depot returned stay unused until the revocations that this hub cannot verify are repeated",
 			"depot", sender.Name, "revocations", unverifiedCount)
 	}
-	if lossTime > 0 {
-		if err := a.acceptLossReport(sender.Name, page, lossTime); err != nil {
-			return err
-		}
+	if err := errors.Join(a.reconcileKeyCopy(), a.acceptLossReport(sender.Name, page), a.acceptOwnUsers(sender, page)); err != nil {
+		return err
 	}
 	if page.IsLast {
 		a.reportedDepots.Store(sender.Name, true)
@@ -177,17 +182,38 @@ func (a *Authenticator) ReturnSignedRevocations(ctx context.Context, client *htt
 		_, err := sendPage(SignedRevocationPage{
 			SignedRevocations: remaining[:count], IsLast: isFinal && hub.LossTime == 0, Keys: keys, AreKeysFinal: isFinal && len(keys) > 0,
 		})
-		if remaining = remaining[count:]; err != nil || len(remaining) == 0 && hub.LossTime == 0 {
+		if remaining = remaining[count:]; err != nil {
 			return err
-		} else if len(remaining) == 0 {
-			return a.sendLossReport(hub.LossTime, sendPage)
+		} else if isFinal {
+			break
 		}
 	}
+	if hub.LossTime != 0 {
+		if err := a.sendLossReport(hub.LossTime, sendPage); err != nil {
+			return err
+		}
+	}
+	return a.sendOwnUsers(hub.Writer, sendPage)
+}
+
+// sendOwnUsers sends the versions of users that the hub named writer wrote, unless writer is empty.
+func (a *Authenticator) sendOwnUsers(writer string, sendPage func(SignedRevocationPage) (SignedRevocationReply, error)) error {
+	if writer == "" {
+		return nil
+	}
+	remaining, err := a.listUserVersions(func(leaf userLeaves) bool { return leaf.Writer == writer })
+	for isFinal := false; err == nil && !isFinal; {
+		count := min(len(remaining), maxPageSignedRevocations)
+		isFinal = count == len(remaining)
+		_, err = sendPage(SignedRevocationPage{OwnUsers: remaining[:count], AreOwnUsersFinal: isFinal})
+		remaining = remaining[count:]
+	}
+	return err
 }
 
 // sendLossReport sends the versions of users, the long grants that the hub lacks, and the last page.
 func (a *Authenticator) sendLossReport(lossTime int64, sendPage func(SignedRevocationPage) (SignedRevocationReply, error)) error {
-	versions, usersError := a.listUserVersions(lossTime)
+	versions, usersError := a.listUserVersions(func(leaf userLeaves) bool { return leaf.UpdatedAt <= lossTime })
 	longGrants, grantsError := a.listLongGrants()
 	if err := errors.Join(usersError, grantsError); err != nil {
 		return err
@@ -210,6 +236,6 @@ func (a *Authenticator) sendLossReport(lossTime int64, sendPage func(SignedRevoc
 			return err
 		}
 	}
-	_, err := sendPage(SignedRevocationPage{IsLast: true})
+	_, err := sendPage(SignedRevocationPage{IsLast: true, AreUsersFinal: true})
 	return err
 }

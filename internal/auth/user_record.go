@@ -25,6 +25,8 @@ type userRecord struct {
 	IsWithdrawal bool `json:"is_withdrawal,omitzero"`
 	// SupersededUntil is the time up to which concurrent versions are void: they precede the user's creation, or a hub has lost them.
 	SupersededUntil int64 `json:"superseded_until_ms,omitzero"`
+	// Writer is the name of the hub that wrote this version.
+	Writer string `json:"writer,omitzero"`
 
 	// overriddenAt is the UpdatedAt of an older hub's concurrent change that a merge has ignored.
 	overriddenAt int64

@@ -108,7 +108,7 @@ func (a *Authenticator) updateUser(name string, update func(previous userRecord,
 // addUserUpdate dates updated after all that it replaces, and signs what it withdraws. It requires writeMutex.
 func (a *Authenticator) addUserUpdate(batch *recordBatch, name string, previous versioned[userRecord], updated userRecord) {
 	cutoff := max(a.replica.signedRevocations.getCutoff(previous.id), a.replica.signedRevocations.getCutoff(passwordPrefix+name))
-	updated.KnownSignedRevocation = cutoff
+	updated.KnownSignedRevocation, updated.Writer = cutoff, a.options.NodeName
 	updated.UpdatedAt = max(updated.UpdatedAt, previous.value.UpdatedAt+1, cutoff+1, updated.SupersededUntil+1)
 	updated.PasswordSetAt = updated.UpdatedAt
 	wasActive, supersededUntil := a.replica.isUserActive(name, previous.value), cutoff

@@ -20,6 +20,7 @@ func (h *credentialHandler) getSignedRevocationDigest() error {
 	digest, err := h.server.options.Authenticator.GetSignedRevocationDigest()
 	if err == nil {
 		digest.LossTime, err = h.server.options.Authenticator.FindUnreportedLoss(h.principal.Name)
+		digest.Writer = h.server.options.Authenticator.FindUnreportedWriter(h.principal)
 	}
 	if err != nil {
 		return err

@@ -20,9 +20,11 @@ const linkMetadataPrefix = "link/"
 const (
 	LinkSettingsKey = linkMetadataPrefix + "settings"
 	RenewedTokenKey = linkMetadataPrefix + "renewed-token"
+	// PublicKeysKey holds a hub's copy of the records of signing keys.
+	PublicKeysKey = linkMetadataPrefix + "public-keys"
 )
 
-var redundantMetadataKeys = []string{LinkSettingsKey, RenewedTokenKey}
+var redundantMetadataKeys = []string{LinkSettingsKey, RenewedTokenKey, PublicKeysKey}
 
 // A catalogCopy holds what a node needs to upload its salvaged edits, whichever table it loses. It is
 // written after the keys that it copies, so a crash can leave it one change behind until the next open.
