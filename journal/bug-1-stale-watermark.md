@@ -25,4 +25,8 @@ at any failure, new epoch or lower report. An eviction outside a sync confirms t
 It costs a manual depot one request every 5 s for 5 minutes after a sync. Its clients free nothing once it is cut off, or behind a server of 0.3.0.
 Ending the report with the session would have been simpler, but no manual client of a manual depot could then free space.
 
-**Left.** Nodes of 0.3.0 ignore a lower report. No change to this version alters that. `TestReleaseEvictsNothingOnAWithdrawnReport` is expected to fail.
+**Fourth fix.** Nodes of 0.3.0 ignore a lower report, but store one that names a single copy, and evict nothing on it. A server now sends that to such a tablet while its report is below an earlier one:
+`TestReleaseEvictsNothingOnAWithdrawnReport`. Those tablets too now exceed their budget while a hub is down.
+
+**Left.** No message reaches an offline tablet. That test first failed because 0.3.0 also remembers, until a report covers them or it restarts, the states that its downloads have confirmed; nothing clears those.
+A depot of 0.3.0 would confirm its clients' removals on the report of a single copy, so it gets none. `TestReleaseDepotEvictsNothingOnAWithdrawnReport` is expected to fail.

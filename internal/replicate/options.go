@@ -34,6 +34,8 @@ type Options struct {
 	OnProgress func(Progress)
 	// GetReplicas tells which states the hubs hold, which permits the peer to drop them.
 	GetReplicas func() protocol.Replicas
+	// GetHighestReplicas, if it is not nil, returns the highest result that GetReplicas has had.
+	GetHighestReplicas func() protocol.Replicas
 	// AreAttachmentsPaused, if it is not nil and returns true, defers every document that needs content to move.
 	AreAttachmentsPaused func() bool
 	StatusCallbacks

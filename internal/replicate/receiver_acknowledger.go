@@ -157,7 +157,20 @@ func (a *acknowledger) buildReport(storedSequence uint64, delay time.Duration) *
 	if report.Replicas.Sequence < report.StoredSequence || len(report.Replicas.Excluded) > 0 {
 		a.reportTimer = time.After(delay)
 	}
+	if a.isWithdrawalIgnored(report.Replicas.Sequence) {
+		// Such a tablet does store a report of a single copy, and evicts nothing on it.
+		report.Replicas, a.reportTimer = protocol.Replicas{Sequence: storedSequence, IsSingleCopy: true}, time.After(delay)
+	}
 	return report
+}
+
+// isWithdrawalIgnored reports whether sequence is below an earlier report, which the peer would keep because it is a tablet of 0.3.0.
+// A depot of 0.3.0 keeps it too, but would confirm its clients' removals on a report of a single copy.
+func (a *acknowledger) isWithdrawalIgnored(sequence uint64) bool {
+	if a.peer.Role != tabletRole || a.hasCapability(protocol.CapabilityLongExclusions) || a.options.GetHighestReplicas == nil {
+		return false
+	}
+	return sequence < max(1, a.options.GetHighestReplicas().Sequence)
 }
 
 // repeatReport sends the last acknowledgement again if the Replicas have changed.

@@ -16,45 +16,64 @@ import (
 	"github.com/portmere/coppice/test/require"
 )
 
-// The tablet runs the release. Its photos exceed the budget only after one of the two hubs has stopped.
 func TestReleaseEvictsNothingOnAWithdrawnReport(t *testing.T) {
-	const photoCount = 6
 	skipUnlessLatestRelease(t)
 	t.Parallel()
-	knownbug.ExpectFailure(t, 1, "the tablet has evicted a photo while only one hub runs")
+	checkEvictionOnWithdrawnReport(t, "tablet-2", "hub-2", "hub-1")
+}
+
+func TestReleaseDepotEvictsNothingOnAWithdrawnReport(t *testing.T) {
+	skipUnlessLatestRelease(t)
+	t.Parallel()
+	knownbug.ExpectFailure(t, 1, "depot-1 has evicted a photo while only one hub runs")
+	checkEvictionOnWithdrawnReport(t, "depot-1", "hub-1", "hub-2")
+}
+
+// checkEvictionOnWithdrawnReport runs the release on the client. Its photos exceed the budget again after one of the two hubs has stopped.
+func checkEvictionOnWithdrawnReport(t *testing.T, clientName, hubName, stoppedHubName string) {
+	const photoCount = 6
 	f := startFleet(t)
-	hub, tablet := f.getNode("hub-2"), f.getNode("tablet-2")
+	hub, client := f.getNode(hubName), f.getNode(clientName)
 	for _, n := range f.nodes[:2] {
 		n.Binary = currentBinary
 		require.NoError(t, n.Restart(t.Context()))
 	}
-	tablet.Config.Links[0].OnDemand, tablet.Config.Links[0].AttachmentBudgetMiB = true, 1
-	require.NoError(t, tablet.Restart(t.Context()))
+	client.Config.Links[0].OnDemand, client.Config.Links[0].AttachmentBudgetMiB = true, 1
+	require.NoError(t, client.Restart(t.Context()))
 	var contents [][]byte
 	for index := range photoCount {
 		contents = append(contents, f.putPhoto(hub, fmt.Sprint(index)))
 	}
-	// hasEvicted opens every photo, and tells whether the tablet then lacks one.
+	// hasEvicted opens every photo, and tells whether the client then lacks one.
 	hasEvicted := func(timeout time.Duration) bool {
 		for index, content := range contents {
-			require.WaitUntil(t, "the tablet opens a photo", func() bool { return f.checkPhoto(tablet, fmt.Sprint(index), content) == nil })
+			require.WaitUntil(t, "the client opens a photo", func() bool { return f.checkPhoto(client, fmt.Sprint(index), content) == nil })
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), timeout)
 		defer cancel()
 		return cluster.WaitUntil(ctx, func() error {
-			if paths, err := filepath.Glob(filepath.Join(tablet.Config.Data, "blobs", "*", "??", "*")); err != nil || len(paths) >= photoCount {
+			if paths, err := filepath.Glob(filepath.Join(client.Config.Data, "blobs", "*", "??", "*")); err != nil || len(paths) >= photoCount {
 				return errors.Join(err, errors.New("no file is evicted"))
 			}
 			return nil
 		}) == nil
 	}
 	if !hasEvicted(2 * time.Minute) {
-		t.Fatal("the tablet evicts nothing while both hubs run")
+		t.Fatal("the client evicts nothing while both hubs run")
 	}
 
-	require.NoError(t, f.getNode("hub-1").Stop(t.Context()))
-	f.sendRequest(tablet, http.MethodPost, "/"+database+"/_sync", nil, nil)
+	// The client stores the report. A restart ends the confirmations of its downloads, which no server can withdraw.
+	f.sendRequest(client, http.MethodPost, "/"+database+"/_sync", nil, nil)
+	require.NoError(t, client.Restart(t.Context()))
+	f.sendRequest(client, http.MethodPost, "/"+database+"/_sync", nil, nil)
+	require.NoError(t, f.getNode(stoppedHubName).Stop(t.Context()))
+	time.Sleep(5 * time.Second) // The release has no status that shows the arrival of a report.
+	f.sendRequest(client, http.MethodPost, "/"+database+"/_sync", nil, nil)
 	if hasEvicted(time.Minute) {
-		t.Error("the tablet has evicted a photo while only one hub runs")
+		t.Fatalf("%s has evicted a photo while only one hub runs", clientName)
+	}
+	require.NoError(t, f.getNode(stoppedHubName).Restart(t.Context()))
+	if !hasEvicted(2 * time.Minute) {
+		t.Errorf("%s evicts nothing after the second hub has returned", clientName)
 	}
 }
