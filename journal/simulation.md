@@ -420,7 +420,7 @@ A clock in the counter cures that, but depends on the depots' clocks agreeing, a
 | 120007662 | A hub refused a tombstone with a body, of an unknown document whose only channel the tablet had lost | The model of the grants knows that refusal. That seed's schedule changed before the correction, so it does not test it |
 
 Two of those corrections were wider than their cause. The wait for a carried tombstone now needs an upstream depot without the grant, and an imported
-tombstone counts as unrouted only if the node had shown no routed revision. A branch id again needs a revision that its author may drop.
+tombstone counts as unrouted only if the node had shown no routed revision. A branch id again needs a revision, or another unacknowledged creation (seed 131014927), that its author may drop.
 
 | Seed | What the product did | Correction |
 |---|---|---|

@@ -88,7 +88,7 @@ func (d *document) identifyRevision(revisionID string) *model.Revision {
 		}
 		// Only a node that has hidden or dropped the document gives a creation a branch id.
 		contentID := parseRevisionID(&model.Revision{ID: computeRevisionID(nil, c.content)})
-		if productdocument.IsBranchID(revisionID, contentID) && slices.ContainsFunc(d.Revisions, func(r *model.Revision) bool { return c.author.canDrop(d, r) }) {
+		if productdocument.IsBranchID(revisionID, contentID) && d.mayBeRemovedBefore(index) {
 			d.creations = slices.Delete(d.creations, index, index+1)
 			revision := d.AddAttempt(revisionID, nil, c.content)
 			d.authors[revision] = append(d.authors[revision], c.author)
@@ -96,6 +96,13 @@ func (d *document) identifyRevision(revisionID string) *model.Revision {
 		}
 	}
 	return d.identifyWinnerCopy(revisionID)
+}
+
+// mayBeRemovedBefore reports whether the author of creations[index] may have removed a revision, or another creation.
+func (d *document) mayBeRemovedBefore(index int) bool {
+	author, others := d.creations[index].author, document{creations: slices.Concat(d.creations[:index], d.creations[index+1:])}
+	return slices.ContainsFunc(author.subscriptions, others.hasCreationOutside) ||
+		slices.ContainsFunc(d.Revisions, func(r *model.Revision) bool { return author.canDrop(d, r) })
 }
 
 // identifyWinnerCopy returns the revision revisionID if it is the copy that any number of nodes may write
