@@ -21,3 +21,6 @@ The first test also failed once in about 40 runs. The depot's session was then a
 
 **Left.** A client gets no report if it may access 4,096 excluded documents, or 256 under 0.3.0, and none does while a hub has 4,096 damaged ones. Each acknowledgement repeats the list,
 so a higher limit would need a new message. `TestThousandsOfReadableRefusalsStopNoEviction` is expected to fail.
+
+**A later attempt** raised the limit to a million. That test then passes, with 59 KB of ids in each acknowledgement. It was not kept: a hub with a million damaged documents would send
+megabytes with each one, and long ids would exceed the largest message and end the sync. The limit only keeps data.

@@ -20,3 +20,6 @@ A tablet's tables have 1 MiB instead of 16, and it compacts if 8 MiB are free.
 
 **Left.** A tablet that never had 56 MiB free has no such ballast, which would take a sixth of what a 64 MiB disk can store. It still needs room for all its live keys, and so does one
 whose compaction did not fit. `TestTabletWithAlmostNoFreeSpaceRegainsSpace` is expected to fail.
+
+**A later attempt** started the compaction with 1 MiB free. In that test the free space rose from 2 to 10.7 MiB and stayed there, with level 0 uncompacted and writes still refused.
+Pebble chooses how many tables a compaction of that level takes, so the store cannot bound its output.

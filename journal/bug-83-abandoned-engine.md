@@ -17,4 +17,8 @@ abandoned closes its tables and empties its block cache. The store verifies a bl
 **A later fault.** Closing the tables of an abandoned engine raced with Pebble's collection of table statistics, which crashed a test on the file system in memory.
 The last running read now closes a table, and later ones fail (`TestTableOfAnAbandonedEngineIsNotReadAfterItsClose`).
 
-**Left.** Damage or `EIO` at that point of a compaction still leaks the memtables until a restart (`TestReadErrorInACompactionAbandonsNoEngine`). Only a change of Pebble can end that.
+**Left.** Damage or `EIO` at that point of a compaction still leaks the memtables until a restart (`TestReadErrorInACompactionAbandonsNoEngine`).
+
+**A later attempt.** Pebble panics only while it elides a `SingleDelete`. With ordinary deletions, `TestUnreadableTableDuringCompaction` abandoned no engine, after `EIO` and after damage.
+It was not kept. Compactions wrote 540 MiB instead of 347 for 200,000 edits of 200 documents, in one run each. `TestRepairKeepsTheRestOfAWideDocumentWithLostParts` failed in 108 of 200 runs,
+probably because Pebble rewrites tables again after a requested compaction. Tables of earlier releases would still need the workaround.

@@ -86,6 +86,7 @@ func (h *Handle) replaceWriteRules(access Access) {
 // has no Origin, because the stored state may differ from the sender's and must be offered to it.
 func (h *Handle) mergeAgain(original MergeBatch, indexes []int, results []MergeResult) (refused []int, err error) {
 	batch := MergeBatch{FromOldDevice: original.FromOldDevice, FromOldServer: original.FromOldServer, FromDepot: original.FromDepot}
+	batch.Unobtainable, batch.IsAbsenceUnconfirmed = original.Unobtainable, original.IsAbsenceUnconfirmed
 	for _, index := range indexes {
 		batch.Documents = append(batch.Documents, original.Documents[index])
 	}

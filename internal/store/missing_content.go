@@ -122,6 +122,7 @@ func findReference(state *revtree.State, sha [32]byte) (reference revtree.Attach
 }
 
 // checkMissingMarker returns ErrContentMissing if id has a marker for sha, and ErrNotFound if it has lost the reference.
+// It returns ErrNotDownloaded for content that is left upstream, which a read without the lock of id may have missed.
 func (d *Database) checkMissingMarker(id string, sha [32]byte) error {
 	return d.readLocked(id, func(r *reader, pointer *layout.Header) error {
 		if !pointer.IsHeld() {
@@ -137,7 +138,11 @@ func (d *Database) checkMissingMarker(id string, sha [32]byte) error {
 		if isMissing {
 			return ErrContentMissing
 		}
-		return err
+		length, markerError := r.readUpstreamMarker(sha, id)
+		if length >= 0 && d.blobs.IsAbsent(sha) {
+			return ErrNotDownloaded
+		}
+		return errors.Join(err, markerError)
 	})
 }
 
