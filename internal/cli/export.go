@@ -40,7 +40,10 @@ An export is no snapshot of a database that is being written; a backup is.`,
 			if err := export(ctx); err != nil {
 				return err
 			}
-			return e.output.flush(0)
+			if err := e.output.flush(0); err != nil || !withHistory {
+				return err
+			}
+			return e.exportRetentions(ctx, w)
 		})
 		if err == nil && path != "-" {
 			err = g.printResult(g.command, map[string]int{"exported": e.lineCount}, func(w io.Writer) { fmt.Fprintf(w, "Exported %d lines.\n", e.lineCount) })

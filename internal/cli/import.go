@@ -66,7 +66,12 @@ Documents that the server refuses are reported, and the others are written.`,
 		if err != nil {
 			return fmt.Errorf("%w; nothing was imported", err)
 		}
-		err = readImport(ctx, dump.ReadLatest, export, &summary, func(record dump.Record) error { return writer.add(ctx, record, summary.IsReplicated) })
+		err = readImport(ctx, dump.ReadLatest, export, &summary, func(record dump.Record) error {
+			if record.Retention == nil {
+				return writer.add(ctx, record, summary.IsReplicated)
+			}
+			return writer.writeRetention(ctx, record)
+		})
 		if err := errors.Join(err, writer.finish(ctx)); err != nil {
 			return fmt.Errorf("%w; %d documents were imported", err, writer.result.Imported)
 		}

@@ -37,6 +37,8 @@ type Record struct {
 	HasHistory bool
 	// IsFeedRow tells that the document is from a row of _changes, which a later row of its id supersedes.
 	IsFeedRow bool
+	// Retention, if set, replaces the document. Only Line is set with it.
+	Retention *Retention
 }
 
 // Summary describes an export as a whole.

@@ -94,6 +94,7 @@ func init() {
 			return decodeString(m["name"]) == "@cloudant/couchbackup"
 		}},
 		{required: "marker", matches: func(_ *reader, m members) bool { return decodeString(m["marker"]) == "@cloudant/couchbackup:resume" }},
+		{required: RetentionMember, unwrap: (*reader).unwrapRetention},
 		{required: "error reason", optional: "ref", unwrap: func(_ *reader, o *object) error {
 			return o.newError("the input is a server's error response: %.100s: %.300s", o.members["error"], o.members["reason"])
 		}},

@@ -51,7 +51,7 @@ var requiredLevels = map[level][]string{
 		"POST /{db}/_sync", "GET /{db}/_sync_status", "GET /{db}/_upload_status/{id}", "GET /{db}/_devices", "GET,PUT,DELETE /{db}/_link", "POST /{db}/_override_recovery",
 		"GET,DELETE /{db}/_refused/{id}", "POST /{db}/_index", "POST /{db}/_index/_bulk_delete", "DELETE /{db}/_index/{path}",
 		"POST /_objects/migrate", "GET /_objects/holds", "DELETE /_objects/holds/{id}",
-		"PUT /_attachments_paused", "GET /{db}/_pins", "PUT,DELETE /{db}/_pins/{id}",
+		"PUT /{db}/_retained", "PUT /_attachments_paused", "GET /{db}/_pins", "PUT,DELETE /{db}/_pins/{id}",
 		"GET,POST /_credentials", "DELETE /_credentials/{id}", "GET,POST /_keys", "DELETE /_keys/{id}", "GET /_users", "PUT,DELETE /_users/{id}",
 	},
 }
