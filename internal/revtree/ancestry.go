@@ -99,6 +99,28 @@ func (a *Ancestry) hasFingerprint(id RevisionID) bool {
 	return false
 }
 
+// NewFingerprintRouting returns a Routing that only has the fingerprints of a, whose document has one leaf.
+func NewFingerprintRouting(a Ancestry) *Routing {
+	a.WriterEntries = AppendVersionVector(nil, nil)
+	a.LeafDots = [][]byte{a.WriterEntries}
+	return &Routing{Ancestry: &a}
+}
+
+// HasOnlyFingerprints reports whether r is a result of NewFingerprintRouting.
+func (r *Routing) HasOnlyFingerprints() bool {
+	return r.Ancestry != nil && len(r.ChannelNumbers) == 0 && slices.Equal(r.Ancestry.WriterEntries, AppendVersionVector(nil, nil))
+}
+
+// ListPrunedAncestors returns the leaves of s that id descends from, if id is the only leaf of a.
+func (a *Ancestry) ListPrunedAncestors(documentID string, s *State, id RevisionID) (ancestors []RevisionID) {
+	for _, b := range s.branches {
+		if a.DocumentID == documentID && slices.Equal(a.Leaves, []RevisionID{id}) && b.ID.generation < id.generation && a.hasFingerprint(b.ID) {
+			ancestors = append(ancestors, b.ID)
+		}
+	}
+	return ancestors
+}
+
 // RemovePrunedLeaves removes the leaves that an Ancestry, which applies to s, shows to be superseded.
 func (s *State) RemovePrunedLeaves(a *Ancestry) {
 	var maxGeneration uint64

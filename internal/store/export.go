@@ -65,8 +65,20 @@ func (d *Document) exportLeaf(output io.Writer, leaf *revtree.Leaf, isStub map[[
 	if err != nil {
 		return err
 	}
+	// A refused document's version vector and register must not reach a server. With several leaves, the server's is one of them.
+	var routing *revtree.Routing
+	if d.State.LeafCount() == 1 {
+		ancestry, err := d.ExportAncestry(leaf)
+		if err != nil {
+			return err
+		}
+		if ancestry != nil && len(ancestry.Fingerprints) > 0 {
+			routing = revtree.NewFingerprintRouting(*ancestry)
+		}
+	}
 	rest := document.AppendJSON(nil, d.ID, leaf, document.RenderOptions{
 		Path:        d.BuildPath(leaf.ID),
+		Routing:     routing,
 		IncludeData: func(attachment revtree.Attachment) bool { return !isStub[attachment.SHA256] },
 		AppendData: func(rendered []byte, attachment revtree.Attachment) []byte {
 			if _, writeError := output.Write(rendered); err == nil {

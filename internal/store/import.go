@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/portmere/coppice/internal/residency"
 	"github.com/portmere/coppice/internal/revtree"
@@ -19,6 +20,9 @@ func (h *Handle) applyImportedEdit(t *transaction, c *change, edit *Edit) (revtr
 	writerEntries, err := edit.Routing.Ancestry.DecodeWriterEntries()
 	if err != nil {
 		return revtree.RevisionID{}, err
+	}
+	if edit.Routing.HasOnlyFingerprints() {
+		return h.applyDiscardedEdit(t, c, *edit)
 	}
 	if held := c.state.VersionVector(); len(writerEntries) > 0 {
 		if count, limit := len(held.Union(writerEntries)), mergeLimitFactors[TierHub]*revtree.MaxVersionVectorEntries; count > max(limit, len(held)) {
@@ -42,6 +46,25 @@ func (h *Handle) applyImportedEdit(t *transaction, c *change, edit *Edit) (revtr
 		c.isFromClient = true
 	}
 	return revision, nil
+}
+
+// applyDiscardedEdit applies a leaf of ExportLeaves as an extension of the leaves that its fingerprints name.
+func (h *Handle) applyDiscardedEdit(t *transaction, c *change, edit Edit) (revtree.RevisionID, error) {
+	ancestry := edit.Routing.Ancestry
+	edit.Routing = nil
+	ancestors := ancestry.ListPrunedAncestors(c.id, c.state, edit.Path[0])
+	if len(ancestors) == 0 || c.isHidden {
+		return h.applyRoutedEdit(t, c, &edit, c.previous.Sequence)
+	}
+	write := h.beginWrite(c, &Edit{Path: slices.Concat(edit.Path, ancestors)})
+	revision, err := h.applyEdit(t, c, &edit)
+	if err == nil {
+		t.mergeAncestry(c, ancestry, nil)
+		write.Finish(c.state, revision)
+		t.noteOwnEdit(c, revtree.Result{Changed: true})
+		c.isFromClient = true
+	}
+	return revision, err
 }
 
 // errRoutingRefused is the ErrForbidden of checkImportedRouting.
