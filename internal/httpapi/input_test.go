@@ -44,7 +44,7 @@ func TestEveryOwnRouteRefusesUnknownInputByName(t *testing.T) {
 			continue
 		}
 		s.expect(400, route.Method, path+"?colour=red", "").checkReason("`colour`")
-		if key != "PUT /_online" && key != "PUT /_attachments_paused" { // their body is a scalar
+		if key != "PUT /_online" && key != "PUT /_attachments_paused" && key != "PUT /{db}/_retained" { // their body is no JSON object
 			s.expect(400, route.Method, path, `{"colour":"red"}`).checkReason("colour")
 		}
 	}
