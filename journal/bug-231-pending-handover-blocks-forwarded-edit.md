@@ -9,3 +9,9 @@
 **Fix.** A pending revision adds no channel to a document that the node only forwards. It stays pending.
 
 **Test.** `TestPendingHandoverBlocksNoForwardedEdit`. **Cost.** None.
+
+The next tester sent the handover in a later request. Once the upstream has removed the document, that is pending too: `TestLaterHandoverFailsNoUploadOfAHiddenDocument`.
+It is applied if the upstream answers that the depot may forward it. A hub of 0.3.0 gives no such answer.
+
+**Left.** Before the removal, the depot accepts the handover, and the hub refuses the document until the device itself syncs with a hub. The depot cannot tell then whether the hub
+has the document, and a refusal would lose the handover of an order that the device has created. `TestLaterHandoverFailsNoUploadOfAVisibleDocument` is expected to fail.

@@ -9,7 +9,7 @@ import (
 // A stock peer does not tell the channels of superseded revisions. A sender that shows the id of such a revision has
 // held it, and so its channels join the history.
 
-// RecordUnseenRevisions follows the addition of leaf by a trusted stock peer. The state had its ancestors up to sharedGeneration.
+// RecordUnseenRevisions follows the addition of leaf by a stock peer. The state had its ancestors up to sharedGeneration.
 func RecordUnseenRevisions(state *revtree.State, leaf *revtree.Leaf, sharedGeneration uint64) {
 	switch generation := leaf.ID.Generation(); {
 	case generation <= sharedGeneration+1:
@@ -26,9 +26,9 @@ func lacksAllChannels(state *revtree.State) bool {
 		(state.GetUnseenGeneration() >= state.MaxGeneration() || !hasSupersededEdit(state))
 }
 
-// SharesUnseenRevision reports whether the newest revision of path that state contains may have had channels outside its history.
-func SharesUnseenRevision(state *revtree.State, path []revtree.RevisionID) bool {
-	generation := state.FindSharedGeneration(path)
+// SharesUnseenRevision reports whether the newest revision that a sender shares with state may have had channels outside its
+// history. generation is that of this revision, or 0.
+func SharesUnseenRevision(state *revtree.State, generation uint64) bool {
 	return generation > 0 && (generation <= state.GetUnseenGeneration() || lacksAllChannels(state))
 }
 

@@ -68,6 +68,8 @@ type Merge struct {
 	// mayHideDeletion is set if the sender may have joined the only one of newTombstones with an edit. Several may be of resolutions.
 	mayHideDeletion bool
 	newTombstones   []revtree.RevisionID
+	// isResolutionRepeated is the result of detectRepeatedResolution.
+	isResolutionRepeated bool
 	// concurrentDeletions are the tombstones of a deleted side that the other side lacks.
 	concurrentDeletions []revtree.RevisionID
 	// disputedTombstones are those that may have opened a delete conflict which only one side has.
@@ -104,6 +106,7 @@ func BeginMerge(state *revtree.State, transfer *revtree.Transfer, link Link) (Me
 		return Merge{}, nil
 	}
 	m := Merge{snapshot: takeSnapshot(state), transfer: transfer, isUpstream: sender == SenderUpstream, isRelated: state.IsRelated(transfer)}
+	m.wasPruned = link.WasPruned
 	m.received, m.relatedLeaves = readRegister(transfer.VersionVector(), transfer.ChannelHistory()), listRelatedLeaves(state, transfer, link)
 	if !isEqualAssignment(m.stored.Assignment, m.received.Assignment) {
 		m.prevailing = findPrevailing(side{&m.stored, state.Leaves()}, side{&m.received, slices.Collect(transfer.Leaves())})
@@ -115,6 +118,7 @@ func BeginMerge(state *revtree.State, transfer *revtree.Transfer, link Link) (Me
 		}
 	}
 	m.disputedTombstones = listDisputedTombstones(state, transfer)
+	m.isResolutionRepeated = m.detectRepeatedResolution(state)
 	m.mayHideDeletion = link.IsEarlierRelease && len(m.newTombstones) == 1
 	m.decideCreations(state, link)
 	m.keepsCurrentChannels = m.creations == creationStoredHolds || m.hasEarlierFork()
@@ -132,7 +136,7 @@ func BeginMerge(state *revtree.State, transfer *revtree.Transfer, link Link) (Me
 	}
 	switch {
 	case m.keepsCurrentChannels, sender == SenderHub, sender == SenderReader, m.supersedesContent(state):
-	case sender == SenderForeignDepot && m.relaysHoldersMove(state):
+	case sender == SenderForeignDepot && (m.relaysHoldersMove(state) || m.extendsSoleLeaf(state)):
 	case sender == SenderForeignDepot && !isHub && received.Number >= max(stored.Number, 1):
 		// Two depots that are each other's clients would overrule each other without end.
 	case m.received.rank/serverIncrement <= m.stored.rank/serverIncrement, m.stored.hasSeen(&m.received), m.isConcurrentWithServer(sender):
@@ -171,6 +175,16 @@ func (m *Merge) supersedesContent(state *revtree.State) bool {
 		}
 	}
 	return transfer.VersionVector().Dominates(state.ListWriterEntries())
+}
+
+// extendsSoleLeaf is supersedesContent for a depot that has the edit from a stock device, and so without the version vector.
+// It reports whether the sender's only new live leaf descends from the only live leaf of state, which routes it.
+func (m *Merge) extendsSoleLeaf(state *revtree.State) bool {
+	if m.liveLeafCount != 1 || !state.IsRoutedByWinner() || m.addsTombstone || m.received.IsForced || m.transfer.HasDeleteConflict() {
+		return false
+	}
+	added := slices.DeleteFunc(slices.Collect(m.transfer.Leaves()), func(leaf *revtree.Leaf) bool { return state.Contains(leaf.ID) })
+	return len(added) == 1 && slices.Contains(m.transfer.GetPath(added[0].ID), m.winner)
 }
 
 // isConcurrentWithServer reports whether the sender has not seen the server's move that the stored assignment is or follows.
@@ -294,6 +308,8 @@ func (m *Merge) updateDeleteConflict(state *revtree.State) {
 	// A sender that maintains the counter has raised it if it has merged or resolved this conflict.
 	isUnrecorded := !m.isUpstream && m.liveLeafCount == 0 && state.DeleteConflictCounter() == m.deleteConflictCounter
 	switch {
+	case m.isResolutionRepeated && state.LiveLeafCount() > 0:
+		closeDeleteConflict(state)
 	case m.joinsSplitResolution(state):
 		recordRecreation(state)
 	case state.LiveLeafCount() > 0 && (slices.ContainsFunc(m.concurrentDeletions, isLeaf) || isUnrecorded && isLeaf(m.winner)):

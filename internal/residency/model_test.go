@@ -173,7 +173,7 @@ func (f *modelFleet) writeLeaf(n *modelNode, parent *revtree.Leaf, isDeleted boo
 		f.reportViolation("write: %w", err)
 	}
 	if !n.isOld && n.location == Hidden {
-		write.FinishHidden(n.state)
+		write.FinishHidden(n.state, path[0])
 	} else if !n.isOld {
 		write.Finish(n.state, path[0])
 	}

@@ -19,6 +19,8 @@ type snapshot struct {
 	unrouted             revtree.UnroutedDeletion
 	// unrecordedTombstones are the leaves of a document that a node without the register has moved and deleted.
 	unrecordedTombstones []revtree.RevisionID
+	// wasPruned is revtree.Options.WasPruned, or nil.
+	wasPruned func(revtree.RevisionID) bool
 }
 
 func takeSnapshot(state *revtree.State) snapshot {

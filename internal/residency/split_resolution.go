@@ -8,11 +8,6 @@ import (
 
 // The tombstone of a stock peer's resolution counts as a cancellation if it arrives before the winner. These methods follow Finish.
 
-// FollowsState reports whether the state had leafCount and deleteConflictCounter before the write.
-func (w *Write) FollowsState(leafCount int, deleteConflictCounter uint64) bool {
-	return w.leafCount == leafCount && w.deleteConflictCounter == deleteConflictCounter
-}
-
 // IsCancellation reports whether the revision id has deleted the last live leaf that routed state.
 func (w *Write) IsCancellation(state *revtree.State, id revtree.RevisionID) bool {
 	leaf := state.Leaf(id)
@@ -22,11 +17,11 @@ func (w *Write) IsCancellation(state *revtree.State, id revtree.RevisionID) bool
 
 // FinishRecordedResolution is FinishSplitResolution for the tombstone that state records as offered together with the new revision id.
 func (w *Write) FinishRecordedResolution(state *revtree.State, id revtree.RevisionID) {
-	if w.leafCount == 0 || w.liveLeafCount > 0 && w.deleteConflictCounter%2 == 0 || !state.HasDeleteConflict() {
+	if !w.author.IsReader || w.leafCount == 0 || w.liveLeafCount > 0 && w.deleteConflictCounter%2 == 0 || !state.HasDeleteConflict() {
 		return
 	}
 	if tombstone := state.FindOfferedTombstone(w.getCancellation(), id); !tombstone.IsZero() {
-		w.FinishSplitResolution(state, tombstone)
+		w.FinishSplitResolution(state, tombstone, state.CurrentChannels())
 	}
 }
 
@@ -51,10 +46,10 @@ func (m *Merge) joinsSplitResolution(state *revtree.State) bool {
 		!deletesAncestorOfWinner(state, []revtree.RevisionID{tombstone})
 }
 
-// FinishSplitResolution reverts the cancellation by tombstone if a live leaf now routes state, as if that had come first. It reports whether it has.
-func (w *Write) FinishSplitResolution(state *revtree.State, tombstone revtree.RevisionID) bool {
-	channels, hasLeaf := state.ListLeafChannelsWithin(state.CurrentChannels())
-	if !hasLeaf || !w.author.IsReader || state.Leaf(tombstone) == nil || deletesAncestorOfWinner(state, []revtree.RevisionID{tombstone}) {
+// FinishSplitResolution reverts the cancellation by tombstone if a live leaf is within allowed, as if that had come first. It reports whether it has.
+func (w *Write) FinishSplitResolution(state *revtree.State, tombstone revtree.RevisionID, allowed []string) bool {
+	channels, hasLeaf := state.ListLeafChannelsWithin(allowed)
+	if !hasLeaf || state.Leaf(tombstone) == nil || deletesAncestorOfWinner(state, []revtree.RevisionID{tombstone}) {
 		return false
 	}
 	recordRecreation(state)
@@ -62,4 +57,39 @@ func (w *Write) FinishSplitResolution(state *revtree.State, tombstone revtree.Re
 		recordMove(state, channels, w.getMoveKind())
 	}
 	return true
+}
+
+// detectRepeatedResolution reports whether one side has a delete conflict only because a stock peer has brought it the other
+// side's resolution. One that keeps a former holder's leaf is a move, but its revisions alone are an edit and a cancellation.
+func (m *Merge) detectRepeatedResolution(state *revtree.State) bool {
+	if m.liveLeafCount == 0 || !m.transfer.HasLiveLeaf() || state.HasDeleteConflict() == m.transfer.HasDeleteConflict() || len(m.disputedTombstones) > 0 {
+		return false
+	}
+	cancelled, resolved := side{&m.received, slices.Collect(m.transfer.Leaves())}, side{&m.stored, state.Leaves()}
+	getResolvedPath := state.Path
+	if state.HasDeleteConflict() {
+		cancelled, resolved, getResolvedPath = resolved, cancelled, m.transfer.GetPath
+	}
+	live := slices.DeleteFunc(slices.Clone(cancelled.leaves), func(leaf *revtree.Leaf) bool { return leaf.Deleted })
+	if len(live) != 1 || !cancelled.isSupersededBy(resolved.register) || containsAll(cancelled.Channels, live[0].Channels) {
+		return false
+	}
+	winner, hasRepeatedTombstone := live[0], false
+	for _, leaf := range cancelled.leaves {
+		for _, dot := range leaf.Dots {
+			if !leaf.Deleted || resolved.versionVector.Covers(dot) {
+				continue
+			}
+			// A node that has written the tombstone without the winner has deleted the document.
+			if !slices.ContainsFunc(winner.Dots, func(first revtree.Dot) bool {
+				return first.Writer == dot.Writer && first.Ordinal() < dot.Ordinal() && !resolved.versionVector.Covers(first)
+			}) {
+				return false
+			}
+			hasRepeatedTombstone = true
+		}
+	}
+	return hasRepeatedTombstone && slices.ContainsFunc(resolved.leaves, func(leaf *revtree.Leaf) bool {
+		return !leaf.Deleted && (leaf.ID == winner.ID || slices.Contains(getResolvedPath(leaf.ID), winner.ID))
+	})
 }

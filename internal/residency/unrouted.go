@@ -19,8 +19,8 @@ func listTombstones(leaves []*revtree.Leaf) (tombstones []revtree.RevisionID) {
 	return tombstones
 }
 
-// routeByLatestFork follows the other rules.
-func (s *snapshot) routeByLatestFork(state *revtree.State) {
+// routeByLatestFork follows the other rules. received is the fork that routes the sender's state, or the zero Fork.
+func (s *snapshot) routeByLatestFork(state *revtree.State, received revtree.Fork) {
 	deletion := state.VersionVector().ReadUnroutedDeletion()
 	if deletion.Number == 0 {
 		return
@@ -30,9 +30,12 @@ func (s *snapshot) routeByLatestFork(state *revtree.State) {
 	if deletion.ForkRank = s.unrouted.ForkRank; deletion.Number != s.unrouted.Number {
 		deletion.ForkRank = 0
 	}
-	fork, current := state.FindLatestFork(), state.CurrentChannels()
+	fork, current := state.FindLatestFork(s.wasPruned), state.CurrentChannels()
 	if fork.Rank <= deletion.ForkRank || fork.Rank < mergedRank {
 		return
+	}
+	if fork.Rank == received.Rank && len(received.Channels) > 0 && containsAll(fork.Channels, received.Channels) {
+		fork.Channels = received.Channels // The sender has decided between equal forks.
 	}
 	isFormer := !fork.IsUnseen && containsAll(revtree.SubtractChannels(s.history, current), fork.Channels)
 	if deletion.ForkRank == 0 && isFormer && !fork.IsAtParent {
@@ -54,7 +57,7 @@ func (w *Write) finishUnroutedDeletion(state *revtree.State) {
 		state.CloseUnroutedDeletion()
 	} else if w.parent.ID.IsZero() {
 		state.OpenUnroutedDeletion(w.unrecordedTombstones)
-		w.routeByLatestFork(state)
+		w.routeByLatestFork(state, revtree.Fork{})
 	}
 }
 
@@ -69,7 +72,11 @@ func (m *Merge) finishUnroutedDeletion(state *revtree.State) {
 	if !m.keepsCurrentChannels && len(m.unrecordedChannels) > 0 && !m.transfer.HasLiveLeaf() {
 		state.OpenUnroutedDeletion(listTombstones(slices.Collect(m.transfer.Leaves())))
 	}
-	m.routeByLatestFork(state)
+	var received revtree.Fork
+	if deletion := m.received.versionVector.ReadUnroutedDeletion(); deletion.ForkRank > 0 && deletion == state.VersionVector().ReadUnroutedDeletion() {
+		received = revtree.Fork{Rank: deletion.ForkRank, Channels: m.transfer.CurrentChannels()}
+	}
+	m.routeByLatestFork(state, received)
 }
 
 // hasEarlierFork reports whether the sender's document is routed by an edit that forks before the one that routes the stored document.

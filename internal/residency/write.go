@@ -36,6 +36,9 @@ func BeginWrite(state *revtree.State, author Author, ancestors []revtree.Revisio
 	return w
 }
 
+// SetPrunedLookup lets the rules find the fork of a replicated revision among the pruned ids.
+func (w *Write) SetPrunedLookup(wasPruned func(revtree.RevisionID) bool) { w.wasPruned = wasPruned }
+
 func (w *Write) getMoveKind() assignmentKind {
 	switch {
 	case !w.author.IsServer:
@@ -52,19 +55,31 @@ func (w *Write) getMoveKind() assignmentKind {
 // earlier commit of the peer's batch has changed the document, and so may have created it.
 func (w *Write) DetectDeleteConflict(state *revtree.State, id revtree.RevisionID, wasDeleted, isChangedByBatch bool) {
 	leaf := state.Leaf(id)
-	if leaf == nil || !w.parent.ID.IsZero() || state.LiveLeafCount() != 1 || isChangedByBatch && !hasSupersededEdit(state) {
+	if leaf == nil || !w.parent.ID.IsZero() || state.LiveLeafCount() == 0 || state.HasDeleteConflict() || isChangedByBatch && !hasSupersededEdit(state) {
 		return
 	}
-	tombstones := []revtree.RevisionID{id}
-	if !leaf.Deleted {
-		tombstones = nil
-		for _, tombstone := range state.Leaves()[1:] {
-			tombstones = append(tombstones, tombstone.ID)
-		}
-	}
-	if !leaf.Deleted && wasDeleted && hasSupersededEdit(state) || deletesAncestorOfWinner(state, tombstones) {
+	if leaf.Deleted && w.deletesCommonAncestor(state, id) || !leaf.Deleted && state.LiveLeafCount() == 1 &&
+		(wasDeleted && hasSupersededEdit(state) || deletesAncestorOfWinner(state, listTombstones(state.Leaves()))) {
 		openDeleteConflict(state)
 	}
+}
+
+// deletesCommonAncestor reports whether the parent of tombstone is an ancestor of every live leaf. A pruned
+// parent counts as one of each leaf whose path starts above it.
+func (w *Write) deletesCommonAncestor(state *revtree.State, tombstone revtree.RevisionID) bool {
+	path := state.Path(tombstone)
+	if len(path) < 2 {
+		return false
+	}
+	parent := path[1]
+	isUnrelated := func(leaf *revtree.Leaf) bool {
+		livePath := state.Path(leaf.ID)
+		if parent.Generation() < livePath[len(livePath)-1].Generation() {
+			return w.wasPruned == nil || !w.wasPruned(parent)
+		}
+		return !slices.Contains(livePath, parent)
+	}
+	return !isUnrelated(state.Winner()) && !slices.ContainsFunc(state.Leaves()[1:state.LiveLeafCount()], isUnrelated)
 }
 
 // deletesAncestorOfWinner reports whether the parent of one of tombstones is on the winner's path. That of a resolved conflict is not.
@@ -119,7 +134,11 @@ func (w *Write) Finish(state *revtree.State, id revtree.RevisionID) {
 }
 
 // FinishHidden replaces Finish for a hidden document. The author has not seen its state, and so routes nothing.
-func (w *Write) FinishHidden(state *revtree.State) {
+// A tombstone id without a parent deletes the document, which its author could not name otherwise.
+func (w *Write) FinishHidden(state *revtree.State, id revtree.RevisionID) {
+	if leaf := state.Leaf(id); leaf != nil && leaf.Deleted && id.Generation() == 1 && state.LiveLeafCount() > 0 {
+		openDeleteConflict(state)
+	}
 	markUnassignedChannels(state, w.listNewChannels(state))
 }
 
@@ -149,7 +168,7 @@ func (w *Write) recordAssigningRevision(state *revtree.State, leaf *revtree.Leaf
 // changed channels. A channel that is new to the document joins the current channel set; a former one does not.
 func (w *Write) routeNewBranch(state *revtree.State, leaf *revtree.Leaf) {
 	switch {
-	case w.unrouted.Number > 0 && state.FindLatestFork().Rank > 0:
+	case w.unrouted.Number > 0 && state.FindLatestFork(nil).Rank > 0:
 		w.keepCurrentChannels(state) // finishUnroutedDeletion decides.
 	case w.liveLeafCount == 0 && state.IsRoutedByWinner():
 		w.reassign(state, leaf.Channels, w.getMoveKind())

@@ -147,8 +147,8 @@ type Fork struct {
 	IsAtParent, IsUnseen bool
 }
 
-// FindLatestFork costs O(live leaves).
-func (s *State) FindLatestFork() (latest Fork) {
+// FindLatestFork costs O(live leaves). wasPruned, which may be nil, finds a fork below the tombstone's retained path.
+func (s *State) FindLatestFork(wasPruned func(RevisionID) bool) (latest Fork) {
 	var tombstone *branch
 	for _, b := range s.branches {
 		if b.Deleted && (tombstone == nil || b.ID.Compare(tombstone.ID) > 0) && s.isUnroutedTombstone(b.ID) {
@@ -159,7 +159,12 @@ func (s *State) FindLatestFork() (latest Fork) {
 		if tombstone == nil || b.Deleted {
 			continue
 		}
-		if rank := tombstone.getPath().findForkGeneration(b.getPath()) + 1; rank > latest.Rank {
+		p, trunk := b.getPath(), tombstone.getPath()
+		generation := trunk.findForkGeneration(p)
+		if generation == 0 && wasPruned != nil && p.getRootGeneration() < trunk.getRootGeneration() && wasPruned(p.getRoot()) {
+			generation = max(p.getRootGeneration(), p.findPrunedForkGeneration(trunk.getRootGeneration(), wasPruned))
+		}
+		if rank := generation + 1; rank > latest.Rank {
 			latest = Fork{rank, b.Channels, rank > 1 && rank == tombstone.ID.generation, tombstone.ID.generation <= s.GetUnseenGeneration()}
 		} else if rank == latest.Rank {
 			latest.Channels = UnionChannels(latest.Channels, b.Channels)

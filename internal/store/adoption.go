@@ -35,10 +35,12 @@ func (h *Handle) adoptChannels(id string, channels []string, paths [][]revtree.R
 		if err := t.load(c); err != nil || c.loadError != nil {
 			return err
 		}
-		isHolder = slices.ContainsFunc(paths, func(path []revtree.RevisionID) bool { return residency.SharesUnseenRevision(c.state, path) })
-		// A reader has the ids from this node, so they prove nothing.
-		if !isHolder || h.read.MeetsHistory(c.encodeConfirmedHistory()) && c.state.VersionVector().ReadUnroutedDeletion().Number == 0 {
-			return nil
+		isHolder = slices.ContainsFunc(paths, func(path []revtree.RevisionID) bool {
+			return residency.SharesUnseenRevision(c.state, t.findSharedGeneration(c, path))
+		})
+		// A reader has the ids from this node, so they prove nothing. A depot that queries has checked that for its client.
+		if !isHolder || !h.answersDepotQuery && h.read.MeetsHistory(c.encodeConfirmedHistory()) && c.state.VersionVector().ReadUnroutedDeletion().Number == 0 {
+			return c.pruned.readError
 		}
 		addsRevision := slices.ContainsFunc(paths, func(path []revtree.RevisionID) bool { return !c.state.Contains(path[0]) })
 		granted := h.selectHolderChannels(channels, addsRevision)
@@ -49,11 +51,15 @@ func (h *Handle) adoptChannels(id string, channels []string, paths [][]revtree.R
 }
 
 // selectHolderChannels is selectOwnChannels. A deletion or a handover names none of those, so with addsRevision it falls back on the first grant.
+// A depot that reads none of channels forwards for a roaming holder, whose grants it has checked.
 func (h *Handle) selectHolderChannels(channels []string, addsRevision bool) []string {
-	if own := h.selectOwnChannels(channels); len(own) > 0 || !addsRevision {
+	own := h.selectOwnChannels(channels)
+	if len(own) == 0 && h.isDepot() && h.access.WriteAll {
+		return channels
+	} else if len(own) > 0 || !addsRevision {
 		return own
 	}
-	own := h.selectOwnChannels(h.access.Write)
+	own = h.selectOwnChannels(h.access.Write)
 	return own[:min(len(own), 1)]
 }
 
@@ -62,6 +68,16 @@ func (h *Handle) selectOwnChannels(channels []string) []string {
 	return slices.DeleteFunc(slices.Clone(channels), func(channel string) bool {
 		return !h.read.Contains([]byte(channel)) || !h.write.Contains([]byte(channel)) || validateChannels([]string{channel}) != nil
 	})
+}
+
+// mayOmitFormerChannels reports whether the ancestors that the replicated leaf has skipped count as unseen. Those of an untrusted
+// sender do only if the document is new to a hub, and the sender may have handed it over from another of its channels.
+func (h *Handle) mayOmitFormerChannels(c *change, leaf *revtree.Leaf) bool {
+	if h.trustsLeaves() {
+		return h.database.engine.store.options.Profile != ProfileTablet
+	}
+	return !c.previous.Exists() && leaf.ID.Generation() > 1 && h.database.isHub() &&
+		(h.access.WriteAll || len(h.selectOwnChannels(revtree.SubtractChannels(sortChannels(h.access.Write), leaf.Channels))) > 0)
 }
 
 // adoptRefusedEdits returns the indexes of the refused edits that adoptChannels accepts, in the order of orderEdits.

@@ -130,6 +130,25 @@ func (t *transaction) wasPruned(c *change, revision revtree.RevisionID) bool {
 	return found
 }
 
+// buildPrunedLookup returns wasPruned for c.
+func (t *transaction) buildPrunedLookup(c *change) func(revtree.RevisionID) bool {
+	return func(revision revtree.RevisionID) bool { return t.wasPruned(c, revision) }
+}
+
+// findSharedGeneration is revtree.State.FindSharedGeneration with the pruned revisions. The caller must check c.pruned.readError.
+func (t *transaction) findSharedGeneration(c *change, path []revtree.RevisionID) uint64 {
+	if generation := c.state.FindSharedGeneration(path); generation > 0 {
+		return generation
+	}
+	maxGeneration := c.state.MaxGeneration()
+	for _, revision := range path {
+		if revision.Generation() < maxGeneration && t.wasPruned(c, revision) {
+			return revision.Generation()
+		}
+	}
+	return 0
+}
+
 // hasStoredFingerprints reports whether the pages in the snapshot apply to c.state.
 func (c *change) hasStoredFingerprints() bool { return c.previous.IsHeld() && !c.isReplaced }
 

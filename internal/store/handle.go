@@ -20,8 +20,10 @@ type Handle struct {
 	readsHidden, omitsChannels bool
 	// addsUnconfirmedChannels is set by withUnconfirmedChannels.
 	addsUnconfirmedChannels bool
-	// appliesPendingRevision is set by applyPendingRevision.
-	appliesPendingRevision bool
+	// appliesPendingRevision is set by applyPendingRevision, and hasFetchedHistory by withFetchedHistory.
+	appliesPendingRevision, hasFetchedHistory bool
+	// answersDepotQuery is set by AnswerHistoryQuery.
+	answersDepotQuery bool
 	// hasEarlierReleaseSender is set by WithEarlierReleaseSender.
 	hasEarlierReleaseSender bool
 	// current is the Handle with the credential's present grants, if those of this one are former ones.

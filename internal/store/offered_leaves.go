@@ -15,7 +15,7 @@ import (
 
 const maxOfferedDocuments, maxOfferedLeaves = 8192, 16
 
-// offeredLeaves remembers the latest offers of several missing revisions. Without one, the result is a delete conflict.
+// offeredLeaves remembers the latest offers. Without one, the result is a delete conflict.
 type offeredLeaves struct {
 	mutex sync.Mutex
 	// offers is nil until the first.
@@ -26,26 +26,36 @@ type offerKey struct{ credential, id string }
 
 // A leafOffer is guarded by the lock of its document.
 type leafOffer struct {
-	revisions []revtree.RevisionID
-	// tombstone is the revision that has deleted the document or opened its delete conflict, or zero.
-	tombstone revtree.RevisionID
-	// leafCount and deleteConflictCounter follow the last write of revisions. Others show a concurrent change.
-	leafCount             int
-	deleteConflictCounter uint64
+	// revisions lists the missing leaves. maxGeneration and isSoleLeaf also cover the known ones. All three are immutable.
+	revisions     []revtree.RevisionID
+	maxGeneration uint64
+	isSoleLeaf    bool
+	push          residency.OfferedPush
 }
 
-func (o *offeredLeaves) addOffer(key offerKey, missing []revtree.RevisionID) {
-	if len(missing) < 2 || len(missing) > maxOfferedLeaves {
+// recordOffer ignores the usual offer, of one recent leaf. d is the stored document, or nil.
+func (h *Handle) recordOffer(request *RevisionsRequest, missing []revtree.RevisionID, d *Document) {
+	var maxGeneration uint64
+	for _, id := range request.Revisions {
+		maxGeneration = max(maxGeneration, id.Generation())
+	}
+	if len(missing) == 0 || len(missing) > maxOfferedLeaves ||
+		len(missing) == 1 && !isParentPruned(missing[0], maxGeneration, h.database.RevsLimit()) && !precedesWinnerPath(d, missing[0]) {
 		return
 	}
+	h.database.offeredLeaves.addOffer(offerKey{h.access.Name, request.ID},
+		&leafOffer{revisions: slices.Clone(missing), maxGeneration: maxGeneration, isSoleLeaf: len(request.Revisions) == 1})
+}
+
+func (o *offeredLeaves) addOffer(key offerKey, added *leafOffer) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if o.offers == nil {
 		o.offers, _ = simplelru.NewLRU[offerKey, *leafOffer](maxOfferedDocuments, nil) // It fails only for a size below 1.
 	}
 	// A replicator that failed halfway offers the rest again.
-	if offer, found := o.offers.Get(key); !found || slices.ContainsFunc(missing, func(id revtree.RevisionID) bool { return !slices.Contains(offer.revisions, id) }) {
-		o.offers.Add(key, &leafOffer{revisions: slices.Clone(missing)})
+	if offer, found := o.offers.Get(key); !found || slices.ContainsFunc(added.revisions, func(id revtree.RevisionID) bool { return !slices.Contains(offer.revisions, id) }) {
+		o.offers.Add(key, added)
 	}
 }
 
@@ -64,16 +74,30 @@ func (o *offeredLeaves) findOffer(key offerKey, edit *Edit) *leafOffer {
 	return nil
 }
 
-// finishWrite follows write.Finish for the revision id.
-func (o *leafOffer) finishWrite(write *residency.Write, state *revtree.State, id revtree.RevisionID) {
-	if !write.FollowsState(o.leafCount, o.deleteConflictCounter) {
-		o.tombstone = revtree.RevisionID{}
+// isParentPruned reports whether the path of a leaf at generation starts above the parent of id.
+func isParentPruned(id revtree.RevisionID, generation uint64, revsLimit int) bool {
+	return generation+1 >= id.Generation()+uint64(revsLimit)
+}
+
+// precedesWinnerPath reports whether the retained path of the winner of d, which may be nil, starts above the parent of id.
+func precedesWinnerPath(d *Document, id revtree.RevisionID) bool {
+	if d == nil || id.Generation() > d.State.Winner().ID.Generation() {
+		return false
 	}
-	if write.IsCancellation(state, id) {
-		o.tombstone = id
-		state.RecordOfferedRevisions(id, o.revisions) // The winner may follow a restart, or reach another server.
-	} else if !o.tombstone.IsZero() && write.FinishSplitResolution(state, o.tombstone) {
-		o.tombstone = revtree.RevisionID{}
+	winner := d.State.Winner().ID
+	return isParentPruned(id, winner.Generation(), len(d.State.Path(winner)))
+}
+
+// selectPrunedLookup returns the argument of residency.Write.SetPrunedLookup for edit. o may be nil.
+func (o *leafOffer) selectPrunedLookup(edit *Edit, revsLimit int, wasPruned func(revtree.RevisionID) bool) func(revtree.RevisionID) bool {
+	switch {
+	case o == nil || !edit.Deleted:
+		return wasPruned
+	case o.isSoleLeaf: // The sender's document is deleted, which needs no fingerprint.
+		return func(revtree.RevisionID) bool { return true }
+	case isParentPruned(edit.Path[0], o.maxGeneration, revsLimit): // The sender has seen the parent as a conflict, and may have deleted only that.
+		return nil
+	default:
+		return wasPruned
 	}
-	o.leafCount, o.deleteConflictCounter = state.LeafCount(), state.DeleteConflictCounter()
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 // A depot may never get the document of a pending revision, as with a roaming device. So it asks its upstream
@@ -32,8 +33,10 @@ type HistoryFetcher func(HistoryQuery) (history []string, err error)
 // unless h may forward the revision. The channels of a migrated document's holder are adopted first.
 func (h *Handle) AnswerHistoryQuery(query HistoryQuery) (history []string, err error) {
 	var point durabilityPoint
-	if own := h.selectOwnChannels(sortChannels(query.SenderChannels)); len(own) > 0 && len(query.Path) > 0 {
-		if _, err := h.adoptChannels(query.ID, own, [][]revtree.RevisionID{query.Path}, &point); err != nil {
+	if own := h.selectHolderChannels(sortChannels(query.SenderChannels), false); len(own) > 0 && len(query.Path) > 0 {
+		adopter := *h
+		adopter.answersDepotQuery = h.isDepot()
+		if _, err := adopter.adoptChannels(query.ID, own, [][]revtree.RevisionID{query.Path}, &point); err != nil {
 			return nil, err
 		}
 	}
@@ -45,7 +48,7 @@ func (h *Handle) AnswerHistoryQuery(query HistoryQuery) (history []string, err e
 		if err := t.load(c); err != nil || c.loadError != nil {
 			return cmp.Or(err, c.loadError)
 		}
-		if slices.ContainsFunc(query.Path, func(id revtree.RevisionID) bool { return c.state.Contains(id) || t.wasPruned(c, id) }) {
+		if t.findSharedGeneration(c, query.Path) > 0 {
 			confirmed := c.encodeConfirmedHistory().GetHistory()
 			history = revtree.SubtractChannels(confirmed, revtree.SubtractChannels(confirmed, sortChannels(slices.Concat(query.Channels, query.Grants))))
 		}
@@ -83,15 +86,27 @@ func (d *Database) QueryPendingRevisions(ctx context.Context, maxInterval time.D
 
 // withFetchedHistory returns a Handle for pending that also considers the upstream's history, or nil if that has none.
 func (h *Handle) withFetchedHistory(pending *pendingRevision, fetch HistoryFetcher) (*Handle, error) {
-	edit, isRelated := &pending.Edit, true
-	err := h.database.WithAccess(FullAccess).WithHidden().View(edit.ID, func(d *Document) error {
-		isRelated = d.State.FindSharedGeneration(edit.Path) > 0
-		return nil
+	edit, isRelated, isReader, isFromUpstream := &pending.Edit, true, false, false
+	err := h.database.read(func(r *reader) error {
+		header, err := r.readHeader(edit.ID)
+		isReader, isFromUpstream = header.Exists() && h.read.MeetsHistory(header.Channels), header.Flags&layout.FlagLocalCreation == 0
+		return err
 	})
+	if err == nil {
+		err = h.database.WithAccess(FullAccess).WithHidden().View(edit.ID, func(d *Document) error {
+			// Only the upstream may have the fingerprints of the ids below the path that it has sent.
+			path := d.State.Path(d.State.Winner().ID)
+			isRelated = d.State.FindSharedGeneration(edit.Path) > 0 || isFromUpstream && path[len(path)-1].Generation() > edit.Path[len(edit.Path)-1].Generation()
+			return nil
+		})
+	}
 	if err != nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrCorruption) || !isRelated {
 		return nil, err // This node may hold another creation of the id, which the upstream's history does not describe.
 	}
-	query := HistoryQuery{ID: edit.ID, Path: edit.Path, Channels: edit.Channels, SenderChannels: h.selectHolderChannels(edit.Channels, true)}
+	query := HistoryQuery{ID: edit.ID, Path: edit.Path, Channels: edit.Channels}
+	if !isReader {
+		query.SenderChannels = h.selectHolderChannels(edit.Channels, true)
+	}
 	for _, access := range append([]Access{pending.Access}, pending.FormerAccess...) {
 		query.Grants = slices.Concat(query.Grants, access.Read, access.Write)
 	}
@@ -99,5 +114,7 @@ func (h *Handle) withFetchedHistory(pending *pendingRevision, fetch HistoryFetch
 	if err != nil || len(history) == 0 {
 		return nil, err
 	}
-	return h.WithAttestations(func(string) []Attestation { return []Attestation{{Signer: FullAccess, History: history}} }), nil
+	extended := h.WithAttestations(func(string) []Attestation { return []Attestation{{Signer: FullAccess, History: history}} })
+	extended.hasFetchedHistory = true
+	return extended, nil
 }

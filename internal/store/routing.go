@@ -58,25 +58,29 @@ func (h *Handle) applyRoutedEdit(t *transaction, c *change, edit *Edit, startSeq
 	if err != nil || c.state.Digest() == previousDigest {
 		return revision, err
 	}
-	if wasHidden {
-		write.FinishHidden(c.state)
-		return revision, nil
+	offer := h.database.offeredLeaves.findOffer(offerKey{h.access.Name, c.id}, edit)
+	if edit.Path != nil {
+		write.SetPrunedLookup(offer.selectPrunedLookup(edit, h.database.RevsLimit(), t.buildPrunedLookup(c)))
 	}
-	if edit.Path != nil && c.previous.IsHeld() {
+	if edit.Path != nil && c.previous.IsHeld() && (!wasHidden || edit.Deleted) {
 		write.DetectDeleteConflict(c.state, revision, c.previous.Flags&layout.FlagDeleted != 0, c.previous.Sequence > startSequence)
 	}
 	if isNewDeletion {
 		write.DetectUnlinkedDeletion(c.state)
 	}
+	if wasHidden {
+		write.FinishHidden(c.state, revision)
+		return revision, nil
+	}
 	write.Finish(c.state, revision)
-	if offer := h.database.offeredLeaves.findOffer(offerKey{h.access.Name, c.id}, edit); offer != nil {
-		offer.finishWrite(&write, c.state, revision)
+	if offer != nil {
+		offer.push.FinishWrite(&write, c.state, revision, offer.revisions)
 	}
 	if edit.Path != nil {
 		write.FinishRecordedResolution(c.state, revision)
 	}
 	h.withholdUnconfirmedChannels(c, &write, nil)
-	if leaf := c.state.Leaf(revision); leaf != nil && edit.Path != nil && h.trustsLeaves() && h.database.engine.store.options.Profile != ProfileTablet {
+	if leaf := c.state.Leaf(revision); leaf != nil && edit.Path != nil && h.mayOmitFormerChannels(c, leaf) {
 		residency.RecordUnseenRevisions(c.state, leaf, sharedGeneration)
 	}
 	c.isFromClient = c.isFromClient || edit.Path != nil
@@ -95,9 +99,11 @@ func (t *transaction) checkForwardedEdit(c *change, edit *Edit) error {
 	return nil
 }
 
-// checkForwardedRevision is checkForwardedEdit for a pending revision, which stays pending.
+// checkForwardedRevision is checkForwardedEdit for a replicated revision, which is then pending until the upstream answers a
+// HistoryQuery. It exempts the push of a visible document, which may be new to the upstream too.
 func (h *Handle) checkForwardedRevision(c *change, edit *Edit) error {
-	if !h.appliesPendingRevision || len(c.previous.Channels) == 0 || h.database.subscription.Load().MeetsHistory(c.previous.Channels) {
+	isChecked := h.appliesPendingRevision || edit.Path != nil && !h.trustsLeaves() && !c.previous.IsVisible()
+	if !isChecked || h.hasFetchedHistory || len(c.previous.Channels) == 0 || h.database.subscription.Load().MeetsHistory(c.previous.Channels) {
 		return nil
 	}
 	if added := revtree.SubtractChannels(edit.Channels, h.findAttestedHistory(c).channels.GetHistory()); len(added) > 0 {
@@ -130,7 +136,7 @@ func (c *change) computeLocalCreationFlag(subscription layout.ChannelSet) uint64
 
 // checkForwardedState refuses a client's document if this node holds another creation of its id, and would only forward one of the two.
 // The hub may refuse either creation, and would then refuse every state that has merged it.
-func (h *Handle) checkForwardedState(c *change, transfer *revtree.Transfer, batch *MergeBatch) error {
+func (h *Handle) checkForwardedState(t *transaction, c *change, transfer *revtree.Transfer, batch *MergeBatch) error {
 	if batch.FromUpstream || c.state.LeafCount() == 0 {
 		return nil
 	}
@@ -139,15 +145,16 @@ func (h *Handle) checkForwardedState(c *change, transfer *revtree.Transfer, batc
 	isRoaming := !h.read.MeetsHistory(c.previous.Channels) && subscription.MeetsHistory(c.previous.Channels) && !slices.ContainsFunc(transfer.ChannelHistory(), isHeld)
 	joinsForwarded := !h.trustsLeaves() && c.previous.Flags&layout.FlagForwarded != 0 &&
 		len(revtree.SubtractChannels(transfer.ChannelHistory(), c.state.ChannelHistory())) > 0
-	if (isRoaming || joinsForwarded) && !c.state.IsRelated(transfer) {
-		return fmt.Errorf("%w: this node holds another document %q", ErrForbidden, c.id)
+	sharesRevision := func(path []revtree.RevisionID) bool { return t.findSharedGeneration(c, path) > 0 }
+	if (isRoaming || joinsForwarded) && !c.state.IsRelated(transfer) && !slices.ContainsFunc(transfer.ListPaths(), sharesRevision) {
+		return cmp.Or(c.pruned.readError, fmt.Errorf("%w: this node holds another document %q", ErrForbidden, c.id))
 	}
 	return nil
 }
 
 // beginMerge returns an error that wraps ErrForbidden if transfer cannot be routed yet.
 func (h *Handle) beginMerge(t *transaction, c *change, transfer *revtree.Transfer, batch *MergeBatch) (residency.Merge, error) {
-	if err := cmp.Or(h.checkForwardedState(c, transfer, batch), h.checkConfirmations(c, transfer)); err != nil {
+	if err := cmp.Or(h.checkForwardedState(t, c, transfer, batch), h.checkConfirmations(c, transfer)); err != nil {
 		return residency.Merge{}, err
 	}
 	sender := residency.SenderForeignDevice
@@ -166,7 +173,7 @@ func (h *Handle) beginMerge(t *transaction, c *change, transfer *revtree.Transfe
 	merge, err := residency.BeginMerge(c.state, transfer, residency.Link{
 		Sender: sender, IsOldDevice: batch.FromOldDevice, IsHub: !h.database.isDownstream(), IsSenderDepot: batch.FromDepot,
 		IsSenderHub: batch.FromHub, IsEarlierRelease: h.hasEarlierReleaseSender, IsLocalCreation: c.isLocalCreation(),
-		IsOldServer: batch.FromOldServer, WasPruned: func(id revtree.RevisionID) bool { return t.wasPruned(c, id) },
+		IsOldServer: batch.FromOldServer, WasPruned: t.buildPrunedLookup(c),
 	})
 	if err != nil {
 		return residency.Merge{}, fmt.Errorf("%w: %w", ErrForbidden, err)

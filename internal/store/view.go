@@ -195,6 +195,7 @@ func (h *Handle) DiffRevisions(requests []RevisionsRequest) ([]RevisionsDiff, er
 			request := &requests[index]
 			if !h.canRead(pointer) {
 				diffs[index].Missing = slices.Clone(request.Revisions)
+				h.recordOffer(request, request.Revisions, nil)
 				return nil
 			}
 			if h.database.refetches.contains(request.ID) {
@@ -225,7 +226,7 @@ func (h *Handle) DiffRevisions(requests []RevisionsRequest) ([]RevisionsDiff, er
 	return diffs, h.viewMany(pendingIDs, viewRevisions, func(pendingIndex int, d *Document) (err error) {
 		index := pendingIndexes[pendingIndex]
 		diffs[index], err = diffRevisions(d, requests[index].Revisions)
-		h.database.offeredLeaves.addOffer(offerKey{h.access.Name, requests[index].ID}, diffs[index].Missing)
+		h.recordOffer(&requests[index], diffs[index].Missing, d)
 		return err
 	})
 }

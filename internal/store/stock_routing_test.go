@@ -1,0 +1,195 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/test/knownbug"
+	"github.com/portmere/coppice/test/require"
+)
+
+var handoverAccess = Access{Name: "tablet", Read: []string{"crew"}, Write: []string{"crew", "next"}}
+
+func TestStockDeletionAgainstSeveralEditsIsListed(t *testing.T) {
+	for parent, tombstone := range map[string]string{"1-a": "2-t", "2-b": "3-t"} {
+		hub := newServerFixture(t, ProfileServer)
+		hub.addBranch("a", []string{"crew"}, "3-c", "2-b", "1-a")
+		hub.addBranch("a", []string{"crew"}, "2-x", "1-a")
+		hub.apply(newStockEdit(t, nil, tombstone, parent))
+		hub.requireDeleteConflict("a", parent == "1-a")
+	}
+}
+
+func TestDeletionOfAHiddenDocumentIsListed(t *testing.T) {
+	for _, isReplicated := range []bool{true, false} {
+		hub, depot := newServerFixture(t, ProfileServer), newDepot(t)
+		hub.addBranch("a", []string{"crew"}, "2-b", "1-a")
+		require.NoError(t, copyDocument(t, hub.Handle, depot.Handle, "a", true).Err)
+		hub.put("a", "moved", "third")
+		hideDocument(t, hub, depot)
+		edit := newStockEdit(t, nil, "2-t", "1-a")
+		if !isReplicated {
+			edit.Path = nil
+		}
+		require.NoError(t, forwardStockEdit(t, depot, hub.db.WithAccess(depotAccess), buildAccess("crew"), edit))
+		hub.requireDeleteConflict("a", true)
+		hub.requireCurrentChannels("a", "third")
+		requireEqual(t, "visible leaves of the depot", depot.getLeaves("a"), nil)
+	}
+}
+
+func TestStockHandoverThroughAFormerDepotRoutes(t *testing.T) {
+	for _, isDropped := range []bool{true, false} {
+		hub, depot, first := newDepotAfterRemoval(t, isDropped)
+		device := Access{Name: "tablet", Read: []string{"third"}, Write: []string{"crew", "third"}}
+		edit := newStockEdit(t, []string{"crew"}, "3-back", hub.getLeaves("a")[0].String(), first.String())
+		require.NoError(t, forwardStockEdit(t, depot, hub.db.WithAccess(depotAccess), device, edit))
+		hub.requireCurrentChannels("a", "crew")
+	}
+}
+
+// pushForwardedHandover returns the error of a foreign depot's upload after a roaming stock device's edit and handover.
+func pushForwardedHandover(t *testing.T, isHidden bool) error {
+	hub, depot := newServerFixture(t, ProfileServer), newForeignDepot(t)
+	hub.addBranch("a", []string{"crew"}, "1-a")
+	server := hub.db.WithAccess(foreignDepotAccess)
+	require.NoError(t, forwardStockEdit(t, depot, server, handoverAccess, newStockEdit(t, []string{"crew"}, "2-edit", "1-a")))
+	if isHidden {
+		require.NoError(t, mergeIncoming(t, depot.Handle, Incoming{ID: "a", Removal: &Removal{VersionVector: hub.getVersionVector("a"), IsComplete: true}}, true).Err)
+	}
+	return forwardStockEdit(t, depot, server, handoverAccess, newStockEdit(t, []string{"next"}, "3-handover", "2-edit", "1-a"))
+}
+
+func TestLaterHandoverFailsNoUploadOfAHiddenDocument(t *testing.T) {
+	require.NoError(t, pushForwardedHandover(t, true))
+}
+
+func TestLaterHandoverFailsNoUploadOfAVisibleDocument(t *testing.T) {
+	knownbug.ExpectFailure(t, 231, "outside the granted channels")
+	require.NoError(t, pushForwardedHandover(t, false))
+}
+
+func TestForeignDepotForwardsForAHolderOfAMigratedDocument(t *testing.T) {
+	for expectedChannel, channels := range map[string][]string{"other": {"other"}, "crew": nil} {
+		for _, editedChannels := range [][]string{{"crew"}, nil} {
+			hub := newServerFixture(t, ProfileServer)
+			hub.apply(newStockEdit(t, channels, "2-m", "1-a"))
+			server := hub.db.WithAccess(foreignDepotAccess)
+			require.ErrorIs(t, forwardStockEdit(t, newForeignDepot(t), server, buildAccess("crew"), newStockEdit(t, []string{"crew"}, "2-x", "1-x")), ErrForbidden)
+			require.NoError(t, forwardStockEdit(t, newForeignDepot(t), server, buildAccess("crew"), newStockEdit(t, editedChannels, "2-edit", "1-a")))
+			requireEqual(t, "leaf count", len(hub.getLeaves("a")), 2)
+			hub.requireCurrentChannels("a", expectedChannel)
+		}
+	}
+}
+
+// uploadCreationAfterHandover requires that hub accepts a depot's edit of the revision before a handover to "next".
+func uploadCreationAfterHandover(t *testing.T, hub *fixture) {
+	require.NoError(t, forwardStockEdit(t, newDepot(t), hub.db.WithAccess(depotAccess), handoverAccess, newStockEdit(t, []string{"crew"}, "2-edit", "1-a")))
+	requireEqual(t, "leaf count", len(hub.getLeaves("a")), 2)
+	hub.requireCurrentChannels("a", "next")
+}
+
+func TestHubAcceptsACreationAfterItsStockHandover(t *testing.T) {
+	hub := newServerFixture(t, ProfileServer)
+	require.NoError(t, uploadEdit(t, hub.db.WithAccess(handoverAccess), newStockEdit(t, []string{"next"}, "2-handover", "1-a"), false))
+	uploadCreationAfterHandover(t, hub)
+}
+
+func TestHubAcceptsACreationAfterItsStockHandoverAtAnotherDepot(t *testing.T) {
+	knownbug.ExpectFailure(t, 261, "outside the granted channels")
+	hub, depot := newServerFixture(t, ProfileServer), newServerFixture(t, ProfileDepot)
+	require.NoError(t, depot.db.SetSubscription([]string{"next"}))
+	require.NoError(t, forwardStockEdit(t, depot, hub.Handle, handoverAccess, newStockEdit(t, []string{"next"}, "2-handover", "1-a")))
+	uploadCreationAfterHandover(t, hub)
+}
+
+func TestCreationWithoutAHandoverGrantHasNoUnseenRevision(t *testing.T) {
+	hub := newServerFixture(t, ProfileServer)
+	require.NoError(t, uploadEdit(t, hub.db.WithAccess(buildAccess("other")), newStockEdit(t, []string{"other"}, "2-b", "1-a"), false))
+	requireForbiddenEdit(t, hub.db.WithAccess(buildAccess("crew")), newStockEdit(t, []string{"crew"}, "2-x", "1-a"))
+}
+
+func TestSplitStockPushRoutesLikeOneRequest(t *testing.T) {
+	movedTombstone := newStockEdit(t, []string{"other"}, "3-t", "2-moved", "1-a")
+	movedTombstone.Deleted = true
+	for name, edits := range map[string][]Edit{
+		"the rejected branch has moved":    {movedTombstone, newStockEdit(t, []string{"crew"}, "2-w", "1-a")},
+		"the winner has moved too":         {movedTombstone, newStockEdit(t, []string{"third"}, "2-w", "1-a")},
+		"a second leaf shares its channel": {movedTombstone, newStockEdit(t, []string{"crew"}, "2-w", "1-a"), newStockEdit(t, []string{"other"}, "2-x", "1-a")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			joined, split := newServerFixture(t, ProfileServer), newServerFixture(t, ProfileServer)
+			joined.addBranch("a", []string{"crew"}, "1-a")
+			split.addBranch("a", []string{"crew"}, "1-a")
+			device := Access{Name: "tablet", Read: []string{"crew"}, Write: []string{"crew", "other", "third"}}
+			_, err := joined.db.WithAccess(device).Write(edits)
+			require.NoError(t, err)
+			var offered []string
+			for _, edit := range edits {
+				offered = append(offered, edit.Path[0].String())
+			}
+			offerRevisions(t, split.db.WithAccess(device), offered...)
+			for _, edit := range edits {
+				require.NoError(t, uploadEdit(t, split.db.WithAccess(device), edit, false))
+			}
+			require.NoError(t, joined.View("a", func(d *Document) error {
+				split.requireCurrentChannels("a", d.State.CurrentChannels()...)
+				return nil
+			}))
+			split.requireDeleteConflict("a", false)
+		})
+	}
+}
+
+func TestSplitStockPushRevertsNoConcurrentReassignment(t *testing.T) {
+	hub := newServerFixture(t, ProfileServer)
+	hub.addBranch("a", []string{"crew"}, "2-b", "1-a")
+	device := hub.db.WithAccess(buildAccess("crew"))
+	offerRevisions(t, device, "3-t", "2-w")
+	require.NoError(t, uploadEdit(t, device, newStockEdit(t, nil, "3-t", "2-x", "1-a"), false))
+	hub.put("a", "moved", "other")
+	require.NoError(t, uploadEdit(t, device, newStockEdit(t, []string{"crew"}, "2-w", "1-a"), false))
+	hub.requireCurrentChannels("a", "other")
+}
+
+func TestResolutionThatAStockPeerRepeatsIsNoDeleteConflict(t *testing.T) {
+	for _, isDeletedFirst := range []bool{false, true} {
+		for _, pullsFirst := range []bool{false, true} {
+			hub, depot := newServerFixture(t, ProfileServer), newDepot(t)
+			hub.addBranch("a", []string{"crew"}, "1-a")
+			moved, edited := hub.put("a", "moved", "other"), parsePath(t, "2-edit")[0]
+			hub.addBranch("a", []string{"crew"}, "2-edit", "1-a")
+			server := hub.db.WithAccess(depotAccess)
+			require.NoError(t, copyDocument(t, server, depot.Handle, "a", true).Err)
+			winner, err := hub.Resolve("a", []revtree.RevisionID{moved, edited}, newEdit("a", edited, "resolved", "crew"))
+			require.NoError(t, err)
+			if isDeletedFirst {
+				depot.apply(Edit{ID: "a", Parent: moved, Deleted: true})
+			}
+			depot.apply(newStockEdit(t, []string{"crew"}, winner.String(), "2-edit"))
+			depot.apply(newStockEdit(t, nil, hub.getLeaves("a")[1].String(), moved.String()))
+			if pullsFirst {
+				require.NoError(t, copyDocument(t, server, depot.Handle, "a", true).Err)
+			}
+			require.NoError(t, copyDocument(t, depot.Handle, server, "a", false).Err)
+			require.NoError(t, copyDocument(t, server, depot.Handle, "a", true).Err)
+			for _, node := range []*fixture{hub, depot} {
+				node.requireCurrentChannels("a", "crew")
+				node.requireDeleteConflict("a", isDeletedFirst)
+			}
+		}
+	}
+}
+
+func TestSecondHubAddsNoOverruledEqualFork(t *testing.T) {
+	first, second := newServerFixture(t, ProfileServer), newServerFixture(t, ProfileServer)
+	first.apply(newStockEdit(t, nil, "2-t", "1-a"))
+	require.NoError(t, copyDocument(t, first.Handle, second.Handle, "a", true).Err)
+	for _, channel := range []string{"crew", "other"} {
+		require.NoError(t, uploadEdit(t, first.db.WithAccess(buildAccess(channel)), newStockEdit(t, []string{channel}, "2-"+channel, "1-a"), false))
+	}
+	require.NoError(t, copyDocument(t, first.Handle, second.Handle, "a", true).Err)
+	first.requireCurrentChannels("a", "crew")
+	second.requireCurrentChannels("a", "crew")
+}

@@ -1,0 +1,14 @@
+# Bug 260: a resolution that PouchDB carried to a depot became a delete conflict
+
+**Found by** the tester of the HTTP API and stock clients.
+
+**Symptom.** A hub's `_resolve` kept the former crew's leaf. An unedited PouchDB device took that to a depot whose link was down. The hub then listed a delete conflict.
+
+**Cause.** Without the register, the two revisions are a former crew's edit and the current crew's deletion. The depot's delete conflict won the merge.
+
+**Fix.** The merge closes it if the other side has the same revisions and a later move, and each node that repeated the tombstone had repeated the winner before (`detectRepeatedResolution`).
+A real deletion with the same tombstone, as in bug 196, fails that condition.
+
+**Test.** `TestResolutionThatAStockPeerRepeatsIsNoDeleteConflict`.
+
+**Cost.** None. The depot lists the conflict until it syncs, and the conflict stays if the winner is edited there first.
