@@ -17,6 +17,9 @@ func RecordUnseenRevisions(state *revtree.State, leaf *revtree.Leaf, sharedGener
 		state.RaiseUnseenGeneration(generation)
 	default:
 		state.RaiseUnseenGeneration(generation - 1)
+		if sharedGeneration > 0 && state.LiveLeafCount() == 0 && len(leaf.Channels) == 0 {
+			state.RaiseLastSeenGeneration(readRegister(state.VersionVector(), state.ChannelHistory()).rank/serverIncrement, sharedGeneration)
+		}
 	}
 }
 
@@ -33,8 +36,9 @@ func SharesUnseenRevision(state *revtree.State, generation uint64) bool {
 }
 
 // AdoptChannels makes channels confirmed members of the history, and reports whether that changed state. They become
-// current only in a deleted document whose channels are all adopted, until it has a live leaf.
-func AdoptChannels(state *revtree.State, channels []string) bool {
+// current only in a deleted document whose channels are all adopted, until it has a live leaf, or by followUnseenMove.
+// sharedGeneration is that of the newest unseen revision that their holder has.
+func AdoptChannels(state *revtree.State, channels []string, sharedGeneration uint64) bool {
 	s, previousDigest := takeSnapshot(state), state.Digest()
 	added := revtree.SubtractChannels(channels, s.history)
 	if len(channels) == 0 || len(s.history)+len(added) > revtree.MaxChannelHistory {
@@ -55,7 +59,28 @@ func AdoptChannels(state *revtree.State, channels []string) bool {
 	case deletion.Number == 0 || deletion.ForkRank > 0:
 		s.keepCurrentChannels(state)
 	}
+	if len(added) > 0 {
+		s.followUnseenMove(state, added, sharedGeneration)
+	}
 	return state.Digest() != previousDigest
+}
+
+// followUnseenMove handles channels that the document had between its last seen revision and its deletion.
+// They receive the tombstone, and an edit that forks after that revision routes the document.
+func (s *snapshot) followUnseenMove(state *revtree.State, channels []string, sharedGeneration uint64) {
+	seenGeneration := state.GetLastSeenGeneration(s.stored.rank / serverIncrement)
+	tombstones := slices.DeleteFunc(listTombstones(state.Leaves()), func(id revtree.RevisionID) bool { return id.Generation() != state.GetUnseenGeneration()+1 })
+	if seenGeneration == 0 || sharedGeneration <= seenGeneration || len(tombstones) == 0 || s.liveLeafCount > 0 && !state.HasDeleteConflict() {
+		return
+	}
+	state.OpenUnroutedDeletion(tombstones)
+	if deletion := state.VersionVector().ReadUnroutedDeletion(); deletion.Number > 0 {
+		deletion.ForkRank = seenGeneration + 1
+		state.RaiseForkRank(deletion)
+	}
+	if s.liveLeafCount == 0 {
+		recordMove(state, revtree.UnionChannels(s.currentChannels, channels), kindDeviceMove)
+	}
 }
 
 // WithholdUnconfirmedChannels follows Finish on a server. A new channel that isGranted refuses becomes unconfirmed.

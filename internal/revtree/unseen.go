@@ -9,6 +9,8 @@ import (
 // records no move. The reserved numbers of this file say what is unknown. Package residency decides when they change.
 const (
 	entryUnseenGeneration = auxiliaryPrefix + "unseen"
+	// entrySeenPrefix precedes the number of server moves before a tombstone whose parent is unseen.
+	entrySeenPrefix = auxiliaryPrefix + "seen/"
 
 	// entryHasUnconfirmed is 1 if a channel has an entry under entryConfirmationPrefix.
 	entryHasUnconfirmed     = auxiliaryPrefix + "unconfirmed"
@@ -31,6 +33,17 @@ func (s *State) GetUnseenGeneration() uint64 {
 // RaiseUnseenGeneration sets GetUnseenGeneration to generation, unless it is higher.
 func (s *State) RaiseUnseenGeneration(generation uint64) {
 	s.raiseReservedNumber(entryUnseenGeneration, generation)
+}
+
+// GetLastSeenGeneration returns the last generation with known channels before a tombstone whose parent is unseen. It is 0
+// unless such a tombstone has deleted the document after serverMoveCount moves of a server.
+func (s *State) GetLastSeenGeneration(serverMoveCount uint64) uint64 {
+	return s.versionVector.getReservedNumber(entrySeenPrefix + strconv.FormatUint(serverMoveCount, 10))
+}
+
+// RaiseLastSeenGeneration sets GetLastSeenGeneration to generation, unless it is higher.
+func (s *State) RaiseLastSeenGeneration(serverMoveCount, generation uint64) {
+	s.raiseReservedNumber(entrySeenPrefix+strconv.FormatUint(serverMoveCount, 10), generation)
 }
 
 // FindSharedGeneration returns the generation of the first of revisions that s contains, or 0.

@@ -35,8 +35,10 @@ func (h *Handle) adoptChannels(id string, channels []string, paths [][]revtree.R
 		if err := t.load(c); err != nil || c.loadError != nil {
 			return err
 		}
+		var sharedGeneration uint64
 		isHolder = slices.ContainsFunc(paths, func(path []revtree.RevisionID) bool {
-			return residency.SharesUnseenRevision(c.state, t.findSharedGeneration(c, path))
+			sharedGeneration = t.findSharedGeneration(c, path)
+			return residency.SharesUnseenRevision(c.state, sharedGeneration)
 		})
 		// A reader has the ids from this node, so they prove nothing. A depot that queries has checked that for its client.
 		if !isHolder || !h.answersDepotQuery && h.read.MeetsHistory(c.encodeConfirmedHistory()) && c.state.VersionVector().ReadUnroutedDeletion().Number == 0 {
@@ -44,7 +46,7 @@ func (h *Handle) adoptChannels(id string, channels []string, paths [][]revtree.R
 		}
 		addsRevision := slices.ContainsFunc(paths, func(path []revtree.RevisionID) bool { return !c.state.Contains(path[0]) })
 		granted := h.selectHolderChannels(channels, addsRevision)
-		t.noteOwnEdit(c, revtree.Result{Changed: residency.AdoptChannels(c.state, granted)})
+		t.noteOwnEdit(c, revtree.Result{Changed: residency.AdoptChannels(c.state, granted, sharedGeneration)})
 		return nil
 	})
 	return isHolder, err

@@ -193,3 +193,51 @@ func TestSecondHubAddsNoOverruledEqualFork(t *testing.T) {
 	first.requireCurrentChannels("a", "crew")
 	second.requireCurrentChannels("a", "crew")
 }
+
+func TestMoveAndDeletionBetweenTwoCopiesRouteToTheLastHolder(t *testing.T) {
+	earlyEdit, seenEdit := newStockEdit(t, []string{"early"}, "2-z", "1-a"), newStockEdit(t, []string{"seen"}, "3-z", "2-b", "1-a")
+	lastCopy, lastEdit := newStockEdit(t, []string{"last"}, "3-c", "2-b", "1-a"), newStockEdit(t, []string{"last"}, "4-z", "3-c", "2-b", "1-a")
+	for name, test := range map[string]struct {
+		edits    []Edit
+		expected []string
+	}{
+		"unedited copy":          {[]Edit{lastCopy}, []string{"last", "seen"}},
+		"edit first":             {[]Edit{lastEdit, seenEdit, earlyEdit}, []string{"last"}},
+		"edit last":              {[]Edit{earlyEdit, seenEdit, lastEdit}, []string{"last"}},
+		"holder before the copy": {[]Edit{earlyEdit}, []string{"seen"}},
+		"after a server's move":  {[]Edit{seenEdit, newEdit("a", seenEdit.Path[0], "moved", "third"), lastEdit}, []string{"third"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWriteAndMerge(t, func(t *testing.T, hub *fixture, isMerged bool) {
+				second := newServerFixture(t, ProfileServer)
+				hub.addBranch("a", []string{"seen"}, "2-b", "1-a")
+				hub.apply(newStockEdit(t, nil, "5-t", "4-d", "3-c", "2-b", "1-a"))
+				require.NoError(t, copyDocument(t, hub.Handle, second.Handle, "a", true).Err)
+				for _, edit := range test.edits {
+					if edit.Path == nil {
+						hub.apply(edit)
+					} else {
+						require.NoError(t, uploadEdit(t, hub.db.WithAccess(buildAccess(edit.Channels...)), edit, isMerged))
+					}
+				}
+				require.NoError(t, copyDocument(t, hub.Handle, second.Handle, "a", true).Err)
+				hub.requireCurrentChannels("a", test.expected...)
+				second.requireCurrentChannels("a", test.expected...)
+			})
+		})
+	}
+}
+
+func TestStockDeviceCorrectsItsHandoverUntilAnotherEdit(t *testing.T) {
+	for expectedChannel, isEdited := range map[string]bool{"crew": false, "next": true} {
+		hub := newServerFixture(t, ProfileServer)
+		hub.addBranch("a", []string{"crew"}, "1-a")
+		device := hub.db.WithAccess(handoverAccess)
+		require.NoError(t, uploadEdit(t, device, newStockEdit(t, []string{"next"}, "2-handover", "1-a"), false))
+		if isEdited {
+			hub.put("a", "started", "next")
+		}
+		require.NoError(t, uploadEdit(t, device, newStockEdit(t, []string{"crew"}, "3-correction", "2-handover", "1-a"), false))
+		hub.requireCurrentChannels("a", expectedChannel)
+	}
+}

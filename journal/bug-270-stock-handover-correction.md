@@ -1,0 +1,13 @@
+# Bug 270: a stock device could not correct its handover
+
+**Found by** the tester of the HTTP API and stock clients.
+
+**Symptom.** A PouchDB device handed an order to the wrong crew, synced, and corrected that. The only leaf named the right crew, and the wrong one kept the order.
+
+**Cause.** A write by a credential that may no longer read the document routed nothing. Only a merge had the exception for a sender that has seen every edit.
+
+**Fix.** A replicated revision that extends the only live leaf routes the document, if that leaf does.
+
+**Test.** `TestStockDeviceCorrectsItsHandoverUntilAnotherEdit`.
+
+**Cost.** A former holder that derives the id of that leaf can take the order back. It must know the whole content of every revision since it lost the order. The same holds for bug 257.
