@@ -33,14 +33,14 @@ type leafOffer struct {
 	push          residency.OfferedPush
 }
 
-// recordOffer ignores the usual offer, of one recent leaf. d is the stored document, or nil.
-func (h *Handle) recordOffer(request *RevisionsRequest, missing []revtree.RevisionID, d *Document) {
+// recordOffer ignores the usual offer, of one recent leaf. mayPrecedePath tells that the stored path may start above its parent.
+func (h *Handle) recordOffer(request *RevisionsRequest, missing []revtree.RevisionID, mayPrecedePath bool) {
 	var maxGeneration uint64
 	for _, id := range request.Revisions {
 		maxGeneration = max(maxGeneration, id.Generation())
 	}
 	if len(missing) == 0 || len(missing) > maxOfferedLeaves ||
-		len(missing) == 1 && !isParentPruned(missing[0], maxGeneration, h.database.RevsLimit()) && !precedesWinnerPath(d, missing[0]) {
+		len(missing) == 1 && !isParentPruned(missing[0], maxGeneration, h.database.RevsLimit()) && !mayPrecedePath {
 		return
 	}
 	h.database.offeredLeaves.addOffer(offerKey{h.access.Name, request.ID},
@@ -79,13 +79,13 @@ func isParentPruned(id revtree.RevisionID, generation uint64, revsLimit int) boo
 	return generation+1 >= id.Generation()+uint64(revsLimit)
 }
 
-// precedesWinnerPath reports whether the retained path of the winner of d, which may be nil, starts above the parent of id.
-func precedesWinnerPath(d *Document, id revtree.RevisionID) bool {
-	if d == nil || id.Generation() > d.State.Winner().ID.Generation() {
+// precedesWinnerPath reports whether the retained path of the winner of d, which may be nil, starts above the parent of the only missing revision.
+func precedesWinnerPath(d *Document, missing []revtree.RevisionID) bool {
+	if d == nil || len(missing) != 1 || d.State.LeafCount() == 0 || missing[0].Generation() > d.State.Winner().ID.Generation() {
 		return false
 	}
 	winner := d.State.Winner().ID
-	return isParentPruned(id, winner.Generation(), len(d.State.Path(winner)))
+	return isParentPruned(missing[0], winner.Generation(), len(d.State.Path(winner)))
 }
 
 // selectPrunedLookup returns the argument of residency.Write.SetPrunedLookup for edit. o may be nil.

@@ -125,3 +125,14 @@ func TestStockDeletionOfAPrunedRevisionIsListedAfterAPull(t *testing.T) {
 	hub.apply(newStockEdit(t, nil, "2-t", "1-a"))
 	hub.requireDeleteConflict("a", true)
 }
+
+func TestFormerHoldersDeletionOfAPrunedRevisionIsListedWithoutFingerprints(t *testing.T) {
+	hub, depot := newServerFixture(t, ProfileServer), newDepot(t)
+	migrateWithPruning(t, hub, []string{"crew"})
+	hub.put("a", "moved", "other")
+	require.NoError(t, copyDocument(t, hub.Handle, depot.Handle, "a", true).Err)
+	former := depot.db.WithAccess(buildAccess("crew"))
+	offerRevisions(t, former, "2-t")
+	require.NoError(t, uploadEdit(t, former, newStockEdit(t, nil, "2-t", "1-a"), false))
+	depot.requireDeleteConflict("a", true)
+}

@@ -195,7 +195,7 @@ func (h *Handle) DiffRevisions(requests []RevisionsRequest) ([]RevisionsDiff, er
 			request := &requests[index]
 			if !h.canRead(pointer) {
 				diffs[index].Missing = slices.Clone(request.Revisions)
-				h.recordOffer(request, request.Revisions, nil)
+				h.recordOffer(request, request.Revisions, pointer.IsHeld())
 				return nil
 			}
 			if h.database.refetches.contains(request.ID) {
@@ -226,7 +226,7 @@ func (h *Handle) DiffRevisions(requests []RevisionsRequest) ([]RevisionsDiff, er
 	return diffs, h.viewMany(pendingIDs, viewRevisions, func(pendingIndex int, d *Document) (err error) {
 		index := pendingIndexes[pendingIndex]
 		diffs[index], err = diffRevisions(d, requests[index].Revisions)
-		h.recordOffer(&requests[index], diffs[index].Missing, d)
+		h.recordOffer(&requests[index], diffs[index].Missing, precedesWinnerPath(d, diffs[index].Missing))
 		return err
 	})
 }
