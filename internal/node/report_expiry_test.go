@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -37,6 +38,7 @@ func checkEvictionBehindManualDepot(t *testing.T, delay time.Duration) {
 		hub2.disk = vfs.NewCrashableMem()
 		hub2.start()
 		time.Sleep(delay)
+		synctest.Wait() // Messages in flight arrive, and no time passes.
 		require.NoError(t, tablet.fetchPhoto("third", third))
 		time.Sleep(time.Minute)
 		tablet.requireDownloaded(true, second)
