@@ -4,11 +4,12 @@
 
 **Cause.** Two contents of one revision are compared with numbers as float64, so that a stock peer's formatting is no conflict. Each node kept the first that it got.
 
-**Fix.** If only one of two such contents has a number that float64 cannot hold, the merge stores that one as a child, which supersedes both on every node. It raises no alarm.
-Replacing the body in place was rejected on paper: deltas, indexes and entity tags assume one body for a revision.
+**A failed attempt (e3931fd).** If only one of two such contents had a number that float64 cannot hold, the merge stored it as a child, which superseded both.
+The tester of the fix showed that this child is an edit which nobody made: it revived an order that a hub had deleted, and a tablet that may only read could not upload it. It was undone.
 
-**Tests.** `TestExactNumberReplacesTheCopyThatAStockPeerHasRounded`, `TestExceedsFloat64`.
+| Rejected on paper | Why |
+|---|---|
+| Only a hub writes the child | It still revives an order that a device or the other hub has deleted meanwhile |
+| Replace the body in place | Deltas, indexes and entity tags assume one body for a revision |
 
-**Cost.** The child conflicts with an edit of its parent that has not arrived yet.
-
-**Left.** An edit of the rounded copy before the two meet keeps the rounded value, as any edit on PouchDB does.
+**Open.** `TestExactNumberReplacesTheCopyThatAStockPeerHasRounded` is expected to fail.

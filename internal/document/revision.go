@@ -5,8 +5,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"strconv"
-	"strings"
 	"sync"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -69,28 +67,6 @@ func ComputeContentHash(leaf *revtree.Leaf) [16]byte {
 		body = fmt.Appendf(nil, `"%x"`, leaf.Body)
 	}
 	return computeRevisionHash(leaf.ID, leaf.Deleted, body, leaf.Attachments)
-}
-
-// ExceedsFloat64 reports whether a round trip through float64 changes the value of a number in body.
-func ExceedsFloat64(body []byte) bool {
-	decoder := jsontext.NewDecoder(bytes.NewReader(body))
-	for {
-		token, err := decoder.ReadToken()
-		if err != nil {
-			return false
-		}
-		if token.Kind() == '0' {
-			rounded, _ := strconv.ParseFloat(token.String(), 64) // an overflow yields an infinity, which has other digits
-			if extractSignificantDigits(token.String()) != extractSignificantDigits(strconv.FormatFloat(rounded, 'e', -1, 64)) {
-				return true
-			}
-		}
-	}
-}
-
-func extractSignificantDigits(number string) string {
-	mantissa, _, _ := strings.Cut(strings.ToLower(number), "e")
-	return strings.Trim(strings.Replace(mantissa, ".", "", 1), "-0")
 }
 
 func appendLengthPrefixed(dst []byte, text string) []byte {

@@ -15,8 +15,6 @@ import (
 type duplicate struct {
 	id    RevisionID
 	child Leaf
-	// replacesRounded tells that the other version differs only by rounded numbers, and is not kept.
-	replacesRounded bool
 }
 
 // computeSplitTag returns the bytes that end the hash of a child that splits id. They tell a node
@@ -99,33 +97,19 @@ func (m *merger) addDuplicate(b *branch, isReceived bool) error {
 	if b.ID.IsExhausted() {
 		child.ID.generation = 1
 	}
-	m.duplicates = append(m.duplicates, duplicate{id: b.ID, child: child})
+	m.duplicates = append(m.duplicates, duplicate{b.ID, child})
 	return err
 }
 
 // compareContents adds both versions of a leaf to the duplicates, unless they are equal or the received
-// body must first be fetched. In that case Options.Admit cancels the merge. If one is the other with
-// rounded numbers, it adds only the exact one.
+// body must first be fetched. In that case Options.Admit cancels the merge.
 func (m *merger) compareContents(local, incoming *branch) error {
 	start := len(m.duplicates)
 	if err := cmp.Or(m.addDuplicate(local, false), m.addDuplicate(incoming, true)); err != nil {
 		return err
 	}
-	held, received := m.duplicates[start], m.duplicates[start+1]
-	if received.child.Body != nil && received.child.ID != held.child.ID {
-		return nil
-	}
-	m.duplicates = m.duplicates[:start]
-	if received.child.Body == nil || m.options.ExceedsFloat64 == nil || bytes.Equal(held.child.Body, received.child.Body) {
-		return nil
-	}
-	if isHeldExact := m.options.ExceedsFloat64(held.child.Body); isHeldExact != m.options.ExceedsFloat64(received.child.Body) {
-		exact := received
-		if isHeldExact {
-			exact = held
-		}
-		exact.replacesRounded = true
-		m.duplicates = append(m.duplicates, exact)
+	if received := &m.duplicates[start+1].child; received.Body == nil || received.ID == m.duplicates[start].child.ID {
+		m.duplicates = m.duplicates[:start]
 	}
 	return nil
 }
@@ -134,7 +118,7 @@ func (m *merger) compareContents(local, incoming *branch) error {
 func (m *merger) splitDuplicates() {
 	s := m.state
 	for _, d := range m.duplicates {
-		if !d.replacesRounded && !s.Contains(d.child.ID) {
+		if !s.Contains(d.child.ID) {
 			m.result.HasSplitLeaf = true
 		}
 		if d.id.IsExhausted() {

@@ -30,8 +30,6 @@ type Options struct {
 	// contents. It sets the Body of leaf, and returns a hash of its id and content. If it cannot
 	// supply the body of a received leaf, Admit must fail.
 	LoadContent func(leaf *Leaf, isReceived bool) (contentHash [16]byte, err error)
-	// ExceedsFloat64, if set, reports whether body has a number that a JavaScript peer would round.
-	ExceedsFloat64 func(body []byte) bool
 	// VerifyID, if set, reports whether the id of a leaf that a transfer adds is the hash of its content.
 	// parent is zero if it is unknown. A leaf that fails gets a dot of this node as well, so that
 	// it is compared with every version that entered the fleet elsewhere.

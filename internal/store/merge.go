@@ -111,7 +111,6 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 		return admitter.admitReceivedLeaves(added, batch.FromUpstream, includesHeldBlobs)
 	})
 	options.LoadContent, options.RepeatsSketch = admitter.loadContent, !batch.FromUpstream
-	options.ExceedsFloat64 = document.ExceedsFloat64
 	// A node with edits of its own pushes its leaves, and the sender then consults the fingerprints itself.
 	options.ToleratesGaps = !t.database.isHub() && (batch.FromUpstream || batch.FromHub || t.database.engine.store.options.Profile == ProfileTablet)
 	options.RequiresFingerprints = batch.RequiresFingerprints && (!options.ToleratesGaps || batch.FromUpstream && c.isPulledOnly())
