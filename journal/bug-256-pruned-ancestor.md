@@ -10,7 +10,9 @@ Since the fix of bug 14, a roaming device's deletion of a pruned revision failed
 **Fix.** Both also consult the fingerprints (`transaction.findSharedGeneration`). So does the search for the latest fork, or bug 169 would return.
 A depot that has received a pruned path has no fingerprints, and asks its upstream about a pending revision below that path.
 
-**Tests.** `TestPrunedRevisionProvesAHolderOfAMigratedDocument`, `TestLatestPrunedForkRoutesAMigratedTombstone`, `TestHubAcceptsAForwardedDeletionOfAPrunedRevision`, `TestDepotWithoutFingerprintsForwardsAFormerHoldersEdit`.
+The forwarding depot may have pruned the path itself, so a hub takes no deleted state for another creation that it must refuse.
+
+**Tests.** `TestHubAcceptsADeletionWhosePathTheForwardingDepotHasPruned`, `TestPrunedRevisionProvesAHolderOfAMigratedDocument`, `TestLatestPrunedForkRoutesAMigratedTombstone`, `TestHubAcceptsAForwardedDeletionOfAPrunedRevision`, `TestDepotWithoutFingerprintsForwardsAFormerHoldersEdit`.
 
 **Cost.** Up to one read for each id of a refused revision's path.
 

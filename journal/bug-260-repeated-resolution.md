@@ -11,4 +11,7 @@ A real deletion with the same tombstone, as in bug 196, fails that condition.
 
 **Test.** `TestResolutionThatAStockPeerRepeatsIsNoDeleteConflict`.
 
-**Cost.** None. The depot lists the conflict until it syncs, and the conflict stays if the winner is edited there first.
+**Cost.** None. The depot lists the conflict until it syncs.
+
+**Left.** The conflict stays if the winner is edited there first: `TestRepeatedResolutionIsNoDeleteConflictAfterAnEdit` is expected to fail. So it does if the hub has moved the order back,
+or if the order was deleted in between. The depot's state is then also that of a real deletion. Of 2,500 random histories, 14 end with a false delete conflict, against 18 before.

@@ -82,6 +82,13 @@ func (h *Handle) mayOmitFormerChannels(c *change, leaf *revtree.Leaf) bool {
 		(h.access.WriteAll || len(h.selectOwnChannels(revtree.SubtractChannels(sortChannels(h.access.Write), leaf.Channels))) > 0)
 }
 
+// adoptCreatorChannel requires mayOmitFormerChannels. It makes a creator that has handed the document over before its first push a former holder.
+func (h *Handle) adoptCreatorChannel(c *change, leaf *revtree.Leaf) {
+	if !h.access.WriteAll && len(h.selectOwnChannels(leaf.Channels)) == 0 {
+		residency.AdoptChannels(c.state, h.selectHolderChannels(nil, true), 0)
+	}
+}
+
 // adoptRefusedEdits returns the indexes of the refused edits that adoptChannels accepts, in the order of orderEdits.
 func (h *Handle) adoptRefusedEdits(edits []Edit, results []WriteResult, point *durabilityPoint) (indexes []int, err error) {
 	if !slices.ContainsFunc(results, func(result WriteResult) bool { return result.Err != nil }) {

@@ -136,3 +136,11 @@ func TestFormerHoldersDeletionOfAPrunedRevisionIsListedWithoutFingerprints(t *te
 	require.NoError(t, uploadEdit(t, former, newStockEdit(t, nil, "2-t", "1-a"), false))
 	depot.requireDeleteConflict("a", true)
 }
+
+func TestHubAcceptsADeletionWhosePathTheForwardingDepotHasPruned(t *testing.T) {
+	hub, depot := newServerFixture(t, ProfileServer), newForeignDepot(t)
+	hub.addBranch("a", []string{"crew"}, "1-a")
+	require.NoError(t, depot.db.SetRevsLimit(3))
+	require.NoError(t, forwardStockEdit(t, depot, hub.db.WithAccess(foreignDepotAccess), buildAccess("crew"), newStockEdit(t, nil, prunedPath...)))
+	hub.requireCurrentChannels("a", "crew")
+}

@@ -84,6 +84,7 @@ func (h *Handle) applyRoutedEdit(t *transaction, c *change, edit *Edit, startSeq
 	h.withholdUnconfirmedChannels(c, &write, nil)
 	if leaf := c.state.Leaf(revision); leaf != nil && edit.Path != nil && h.mayOmitFormerChannels(c, leaf) {
 		residency.RecordUnseenRevisions(c.state, leaf, sharedGeneration)
+		h.adoptCreatorChannel(c, leaf)
 	}
 	c.isFromClient = c.isFromClient || edit.Path != nil
 	return revision, nil
@@ -139,7 +140,7 @@ func (c *change) computeLocalCreationFlag(subscription layout.ChannelSet) uint64
 // checkForwardedState refuses a client's document if this node holds another creation of its id, and would only forward one of the two.
 // The hub may refuse either creation, and would then refuse every state that has merged it.
 func (h *Handle) checkForwardedState(t *transaction, c *change, transfer *revtree.Transfer, batch *MergeBatch) error {
-	if batch.FromUpstream || c.state.LeafCount() == 0 {
+	if batch.FromUpstream || c.state.LeafCount() == 0 || h.database.isHub() && !transfer.HasLiveLeaf() {
 		return nil
 	}
 	subscription := *h.database.subscription.Load()

@@ -91,9 +91,11 @@ func uploadCreationAfterHandover(t *testing.T, hub *fixture) {
 }
 
 func TestHubAcceptsACreationAfterItsStockHandover(t *testing.T) {
-	hub := newServerFixture(t, ProfileServer)
-	require.NoError(t, uploadEdit(t, hub.db.WithAccess(handoverAccess), newStockEdit(t, []string{"next"}, "2-handover", "1-a"), false))
-	uploadCreationAfterHandover(t, hub)
+	for _, device := range []Access{handoverAccess, buildAccess("crew", "next")} {
+		hub := newServerFixture(t, ProfileServer)
+		require.NoError(t, uploadEdit(t, hub.db.WithAccess(device), newStockEdit(t, []string{"next"}, "2-handover", "1-a"), false))
+		uploadCreationAfterHandover(t, hub)
+	}
 }
 
 func TestHubAcceptsACreationAfterItsStockHandoverAtAnotherDepot(t *testing.T) {
@@ -153,22 +155,29 @@ func TestSplitStockPushRevertsNoConcurrentReassignment(t *testing.T) {
 	hub.requireCurrentChannels("a", "other")
 }
 
+// repeatResolution returns a hub that has resolved a conflict for the former crew, and a depot that has those revisions from a stock peer.
+func repeatResolution(t *testing.T, isDeletedFirst bool) (hub, depot *fixture) {
+	hub, depot = newServerFixture(t, ProfileServer), newDepot(t)
+	hub.addBranch("a", []string{"crew"}, "1-a")
+	moved, edited := hub.put("a", "moved", "other"), parsePath(t, "2-edit")[0]
+	hub.addBranch("a", []string{"crew"}, "2-edit", "1-a")
+	server := hub.db.WithAccess(depotAccess)
+	require.NoError(t, copyDocument(t, server, depot.Handle, "a", true).Err)
+	winner, err := hub.Resolve("a", []revtree.RevisionID{moved, edited}, newEdit("a", edited, "resolved", "crew"))
+	require.NoError(t, err)
+	if isDeletedFirst {
+		depot.apply(Edit{ID: "a", Parent: moved, Deleted: true})
+	}
+	depot.apply(newStockEdit(t, []string{"crew"}, winner.String(), "2-edit"))
+	depot.apply(newStockEdit(t, nil, hub.getLeaves("a")[1].String(), moved.String()))
+	return hub, depot
+}
+
 func TestResolutionThatAStockPeerRepeatsIsNoDeleteConflict(t *testing.T) {
 	for _, isDeletedFirst := range []bool{false, true} {
 		for _, pullsFirst := range []bool{false, true} {
-			hub, depot := newServerFixture(t, ProfileServer), newDepot(t)
-			hub.addBranch("a", []string{"crew"}, "1-a")
-			moved, edited := hub.put("a", "moved", "other"), parsePath(t, "2-edit")[0]
-			hub.addBranch("a", []string{"crew"}, "2-edit", "1-a")
+			hub, depot := repeatResolution(t, isDeletedFirst)
 			server := hub.db.WithAccess(depotAccess)
-			require.NoError(t, copyDocument(t, server, depot.Handle, "a", true).Err)
-			winner, err := hub.Resolve("a", []revtree.RevisionID{moved, edited}, newEdit("a", edited, "resolved", "crew"))
-			require.NoError(t, err)
-			if isDeletedFirst {
-				depot.apply(Edit{ID: "a", Parent: moved, Deleted: true})
-			}
-			depot.apply(newStockEdit(t, []string{"crew"}, winner.String(), "2-edit"))
-			depot.apply(newStockEdit(t, nil, hub.getLeaves("a")[1].String(), moved.String()))
 			if pullsFirst {
 				require.NoError(t, copyDocument(t, server, depot.Handle, "a", true).Err)
 			}
@@ -240,4 +249,31 @@ func TestStockDeviceCorrectsItsHandoverUntilAnotherEdit(t *testing.T) {
 		require.NoError(t, uploadEdit(t, device, newStockEdit(t, []string{"crew"}, "3-correction", "2-handover", "1-a"), false))
 		hub.requireCurrentChannels("a", expectedChannel)
 	}
+}
+
+func TestStockDeviceEditsAnOrderThatItCreatedAndHandedOverOffline(t *testing.T) {
+	hub := newServerFixture(t, ProfileServer)
+	device := hub.db.WithAccess(handoverAccess)
+	require.NoError(t, uploadEdit(t, device, newStockEdit(t, []string{"next"}, "2-handover", "1-a"), false))
+	reader := hub.db.WithAccess(Access{Name: "reader", Read: []string{"next", "other"}, Write: []string{"other"}})
+	requireForbiddenEdit(t, reader, newStockEdit(t, []string{"next"}, "3-x", "2-handover", "1-a"))
+	require.NoError(t, uploadEdit(t, device, newStockEdit(t, []string{"next"}, "3-edit", "2-handover", "1-a"), false))
+	hub.requireCurrentChannels("a", "next")
+	require.ErrorIs(t, device.View("a", nil), ErrNotFound)
+}
+
+func TestReaderGainsNoWriteAccessToAHandedOverOrderThroughADepot(t *testing.T) {
+	hub := newServerFixture(t, ProfileServer)
+	require.NoError(t, uploadEdit(t, hub.db.WithAccess(handoverAccess), newStockEdit(t, []string{"next"}, "2-handover", "1-a"), false))
+	reader := Access{Name: "reader", Read: []string{"next", "other"}, Write: []string{"other"}}
+	edit := newStockEdit(t, []string{"other"}, "3-x", "2-handover", "1-a")
+	require.ErrorIs(t, forwardStockEdit(t, newForeignDepot(t), hub.db.WithAccess(foreignDepotAccess), reader, edit), ErrForbidden)
+}
+
+func TestRepeatedResolutionIsNoDeleteConflictAfterAnEdit(t *testing.T) {
+	knownbug.ExpectFailure(t, 260, "HasDeleteConflict")
+	hub, depot := repeatResolution(t, false)
+	depot.put("a", "edited", "crew")
+	require.NoError(t, copyDocument(t, depot.Handle, hub.db.WithAccess(depotAccess), "a", false).Err)
+	hub.requireDeleteConflict("a", false)
 }
