@@ -71,7 +71,6 @@ func TestMarkerOfADepotHidesNoContentOfAnotherUpstream(t *testing.T) {
 		depot.SetAttachmentsPaused(true)
 		f.holder.setUpstream("hub-2")
 		f.connectHolder()
-		depot.requireDownloaded(false, f.photo)
 		clients[0].requireDownloaded(true, f.photo)
 	})
 }
@@ -85,5 +84,14 @@ func TestReadThroughAManualDepotFindsReturnedContent(t *testing.T) {
 		require.ErrorIs(t, reader.fetchPhoto("a", f.photo), store.ErrContentMissing)
 		f.connectHolder()
 		require.NoError(t, reader.fetchPhoto("a", f.photo))
+	})
+}
+
+func TestConnectedTabletSuppliesMissingContentThatItGetsLater(t *testing.T) {
+	runWithRestoredHubs(t, nil, func(t *testing.T, f restoredFleet) {
+		f.uploadWithoutContent()
+		f.tablet.edit("b", "crew", f.tablet.storeAttachment(generateOnDemandPhoto("a")))
+		waitUntilQuiescent()
+		require.NoError(t, f.hub1.fetchPhoto("a", f.photo))
 	})
 }

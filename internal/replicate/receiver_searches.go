@@ -22,15 +22,21 @@ func (q *retryQueue) requestLostAttachments() {
 		q.stopLostAttachmentWake()
 	}
 	q.lostAttachments, q.stopLostAttachmentWake = changed.Done(), changed.AfterSet(q.receiverWake.Wake)
-	failureTimes := map[store.SoughtAttachment]time.Time{}
+	failureTimes, repeatsSearches := map[store.SoughtAttachment]time.Time{}, false
 	q.searches = slices.DeleteFunc(sought, func(attachment store.SoughtAttachment) bool {
 		failureTime, hasFailed := q.searchFailureTimes[attachment]
 		if hasFailed {
-			failureTimes[attachment] = failureTime
+			failureTimes[attachment], repeatsSearches = failureTime, repeatsSearches || q.isSearchRepeated(attachment)
 		}
 		return hasFailed && time.Since(failureTime) < searchRepeatInterval
 	})
-	q.searchFailureTimes, q.repeatsSearches = failureTimes, len(failureTimes) > 0 && q.peer.Role != tabletRole
+	q.searchFailureTimes, q.repeatsSearches = failureTimes, repeatsSearches
+}
+
+// isSearchRepeated reports whether a client that lacked sought is asked again in this session. A client may bring the content
+// to a depot. A tablet rarely gains it, so it is asked again only for a stored document.
+func (q *retryQueue) isSearchRepeated(sought store.SoughtAttachment) bool {
+	return q.peer.Role != tabletRole || q.database.MayLackContent(sought.ID)
 }
 
 // getSearchKey returns a key of downloadManager.byID that is no valid document id.
@@ -57,7 +63,7 @@ func (m *downloadManager) finishSearch(d *download) {
 	case err == nil:
 	case isAnswer, errors.Is(err, store.ErrNotDownloaded) && m.peer.Role == tabletRole:
 		m.retries.searchFailureTimes[*d.sought] = time.Now()
-		m.retries.repeatsSearches = m.retries.repeatsSearches || m.peer.Role != tabletRole // A client may bring the content to a depot.
+		m.retries.repeatsSearches = m.retries.repeatsSearches || m.retries.isSearchRepeated(*d.sought)
 	default:
 		m.retries.repeatsSearches = true // A depot asks its own clients meanwhile.
 	}
