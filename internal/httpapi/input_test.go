@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"cmp"
+	"encoding/hex"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -339,4 +340,15 @@ func TestEditKeepsAnUnreadableChannelWithAComma(t *testing.T) {
 	s.token = issued[0].Token
 	s.put("/db/a?rev=1-r", "{"+channels+"}")
 	s.expect(400, "PUT", "/db/b", `{"channels":["x","y,z"]}`).checkReason("y,z")
+}
+
+func TestRetentionImportRefusesInvalidInputByName(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t)
+	key := hex.EncodeToString([]byte("attachments/retained/" + strings.Repeat("s", 32) + "order"))
+	for query, expectedReason := range map[string]string{
+		"key=" + key: "`time`", "key=z&time=1": "`key`", "key=00&time=1": "retention with the key", "key=" + key + "&time=1": "SHA-256",
+	} {
+		s.expect(400, "PUT", "/db/_retained?"+query, `{"colour":"red"}`).checkReason(expectedReason)
+	}
 }

@@ -75,6 +75,7 @@ func TestCouchDBReplicatorCanSkipAReassignedDocument(t *testing.T) {
 	t.Parallel()
 	s := startTestServer(t)
 	crew, revision := s.withChannels("crew", "x"), s.put("/db/order", `{"channels":["x"]}`)
+	crew.get("/db/_changes").check("results.*.changes.*.rev", revision)
 	s.put("/db/order?rev="+revision, `{"channels":["y"]}`)
 	path := `/db/order?latest=true&open_revs=["` + revision + `"]`
 	if body := crew.get(path, replicatorHeaders...).body; strings.Contains(body, `"missing"`) || !strings.Contains(body, `"_id":"_local/`) {

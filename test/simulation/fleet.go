@@ -92,7 +92,9 @@ func simulateFleet(t *testing.T, seed uint64, variant Variant, traceOutput io.Wr
 	bubbletest.Run(t, func(*testing.T) {
 		// The clock stops when this function returns, so a goroutine that the scheduler has just preempted would count as a leak.
 		const maximumPreemption = 33 * time.Millisecond
-		defer time.Sleep(maximumPreemption)
+		if configuration.PreemptRate > 0 {
+			defer time.Sleep(maximumPreemption)
+		}
 		f = newFleet(configuration, random)
 		f.output = traceOutput
 		f.logEvent("fleet", "seed %d: %+v", seed, configuration)
