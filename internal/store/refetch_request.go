@@ -24,6 +24,8 @@ type refetchRequest struct {
 	retainedAt int64
 	// discarded covers the states that this node has discarded, which its clients may still hold. It requests nothing.
 	discarded revtree.VersionVector
+	// dropped is the evicted version, confirmed by two hubs, of the eviction marker that the state has replaced.
+	dropped revtree.VersionVector
 }
 
 func (m *refetchRequest) exists() bool {
@@ -38,6 +40,7 @@ const (
 	markerRevived    // format 2 only: the document has replaced an eviction marker, and epochs follow
 	markerDiscarded
 	markerDisputed
+	markerDropped
 )
 
 // encode returns nil for the zero marker.
@@ -55,9 +58,15 @@ func (m *refetchRequest) encode() []byte {
 	if len(m.discarded) > 0 {
 		flags |= markerDiscarded
 	}
+	if len(m.dropped) > 0 {
+		flags |= markerDropped
+	}
 	value := binary.AppendUvarint(binary.AppendUvarint(revtree.AppendVersionVector(nil, m.announced), flags), uint64(m.retainedAt))
 	if len(m.discarded) > 0 {
 		value = revtree.AppendVersionVector(value, m.discarded)
+	}
+	if len(m.dropped) > 0 {
+		value = revtree.AppendVersionVector(value, m.dropped)
 	}
 	return value
 }
@@ -73,7 +82,12 @@ func decodeRefetchRequest(value []byte) refetchRequest {
 	m := refetchRequest{isPending: flags&markerNotPending == 0 || flags&markerRevived != 0, announced: announced, retainedAt: int64(d.ReadUvarint())}
 	m.isDisputed = flags&markerDisputed != 0
 	if flags&markerDiscarded != 0 {
-		if m.discarded, _, err = revtree.DecodeVersionVector(d.Data); err != nil {
+		if m.discarded, d.Data, err = revtree.DecodeVersionVector(d.Data); err != nil {
+			return refetchRequest{isPending: true}
+		}
+	}
+	if flags&markerDropped != 0 {
+		if m.dropped, _, err = revtree.DecodeVersionVector(d.Data); err != nil {
 			return refetchRequest{isPending: true}
 		}
 	}
@@ -96,6 +110,7 @@ type refetchUpdate struct {
 	action    refetchAction
 	announced revtree.VersionVector
 	discarded revtree.VersionVector
+	dropped   revtree.VersionVector
 }
 
 func (c *change) markForRefetch(announced revtree.VersionVector) {
@@ -116,12 +131,12 @@ func (c *change) computeMarker(m refetchRequest, subscription layout.ChannelSet)
 	case update.action == refetchDispute:
 		m.isPending, m.isDisputed = true, true
 	case update.action == refetchMark, isOutside && (c.isModified || update.action == refetchClear):
-		m.isPending, m.announced = true, m.announced.Union(update.announced)
+		m.isPending, m.announced, m.dropped = true, m.announced.Union(update.announced), m.dropped.Union(update.dropped)
 		if c.isModified {
 			m.retainedAt = 0
 		}
 	case update.action == refetchClear:
-		m.isPending, m.announced, m.retainedAt = false, nil, 0
+		m.isPending, m.announced, m.dropped, m.retainedAt = false, nil, nil, 0
 	}
 	m.isDisputed = m.isDisputed && m.isPending && !c.isModified
 	if len(update.discarded) > 0 {

@@ -56,6 +56,10 @@ func (t *transaction) applyRemoval(c *change, removal *Removal, origin uint64, r
 	if location == residency.Absent {
 		result.Changed, result.Dropped = true, true
 		t.storeRemoval(c, removal, origin)
+		if len(removal.Channels) == 0 {
+			// The upstream may have echoed only this state, and a client may still hold one that this node forwarded earlier.
+			c.evictedVersion = c.evictedVersion.Union(t.database.refetches.find(c.id).dropped)
+		}
 		return nil
 	}
 	c.markForRefetch(removal.VersionVector)

@@ -242,6 +242,9 @@ func (t *transaction) noteResult(c *change, result revtree.Result) {
 		c.isModified, c.origin = true, 0
 		if c.previous.IsEvicted() || c.isReplaced || c.isHidden {
 			c.markForRefetch(c.evictedVersion)
+			if c.isEvictedVersionReplicated {
+				c.refetch.dropped = c.evictedVersion
+			}
 			c.isHidden = false
 			t.database.refetches.unconfirmed.remove(c.id)
 		}

@@ -1,0 +1,58 @@
+package node_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/knownbug"
+	"github.com/portmere/coppice/test/require"
+)
+
+// The hub only echoes the version vector of each state that the depot forwards.
+func TestAuthorDropsADocumentThatItsDepotHasDroppedTwice(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		t.Run(fmt.Sprint("restarted=", isRestarted), func(t *testing.T) {
+			runWithTwoHubs(t, func(_ *testing.T, f *fleet, hub, _ *member) {
+				depot := f.addForeignDepot()
+				authors := []*member{f.addTablet("first", "other", "foreign"), f.addTablet("second", "other", "foreign")}
+				for _, author := range authors {
+					f.setUnreachable("hub-1")
+					depot.reconnect()
+					author.edit("order", "crew")
+					author.sync()
+					if isRestarted {
+						depot.restartFrom(depot.disk)
+					}
+					f.setUnreachable("")
+					depot.reconnect()
+					depot.requireHidden("order", false)
+				}
+				hub.requireGenerations("order", 1, 1)
+				for _, author := range authors {
+					author.sync()
+					author.requireHidden("order", false)
+				}
+			})
+		})
+	}
+}
+
+func TestDepotWithoutAGrantDropsAnImportThatTheHubHas(t *testing.T) {
+	knownbug.ExpectFailure(t, 281, "foreign holds generations [1]")
+	runWithTwoHubs(t, func(t *testing.T, f *fleet, hub, _ *member) {
+		depot := f.addSubscriber("foreign", node.RoleDepot, "hub-1", []string{"other"}, []string{"other"})
+		waitUntilQuiescent()
+		edit := store.Edit{ID: "order", Path: []revtree.RevisionID{revtree.NewHashedRevisionID(1, [16]byte{1})}, Channels: crewChannels, Body: []byte(`{"channels":["crew"]}`)}
+		for _, m := range []*member{hub, depot} {
+			results, err := m.getHandle().Write([]store.Edit{edit})
+			require.NoError(t, err)
+			require.NoError(t, results[0].Err)
+			waitUntilQuiescent()
+		}
+		depot.requireHidden("order", false)
+		depot.requireBacklog(0, 0)
+	})
+}
