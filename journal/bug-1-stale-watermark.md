@@ -29,4 +29,5 @@ Ending the report with the session would have been simpler, but no manual client
 `TestReleaseEvictsNothingOnAWithdrawnReport`. Those tablets too now exceed their budget while a hub is down.
 
 **Left.** No message reaches an offline tablet. That test first failed because 0.3.0 also remembers, until a report covers them or it restarts, the states that its downloads have confirmed; nothing clears those.
+`TestReleaseEvictsNoConfirmedDownloadOnAWithdrawnReport` shows that, and is expected to fail.
 A depot of 0.3.0 would confirm its clients' removals on the report of a single copy, so it gets none. `TestReleaseDepotEvictsNothingOnAWithdrawnReport` is expected to fail.
