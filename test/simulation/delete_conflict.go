@@ -95,7 +95,9 @@ func (f *fleet) checkCarriedDeletion(d *document, random *rand.Rand) {
 	f.waitUntilConverged()
 	// A depot that has fallen back to one without the grant returns to a hub only after minutes.
 	mayUseUngrantedDepot := slices.ContainsFunc(depots, func(r *replica) bool {
-		return lacksGrant(r) && slices.Contains(depot.link.Upstreams, listURLs([]*replica{r})[0])
+		access := r.getAccess()
+		lacksReadGrant := !access.ReadAll && !slices.Contains(access.Read, formerCrewChannels[0]) // isPushForbidden excuses that too.
+		return (lacksGrant(r) || lacksReadGrant) && slices.Contains(depot.link.Upstreams, listURLs([]*replica{r})[0])
 	})
 	for deadline := time.Now().Add(convergenceTimeout); acknowledgedCount == 2 && !lacksGrant(depot) && mayUseUngrantedDepot && countHubLeaves() <= leafCount && time.Now().Before(deadline); {
 		time.Sleep(failoverDuration)
