@@ -16,6 +16,9 @@ For the other lines it searches for the original content: without an added membe
 If one hashes to the `_rev`, the edit is proven, and the whole file needs a flag. Tests: `TestBackupWithAProvenEditIsRefused`, `TestEditDetectorReportsOnlyProvenEdits`,
 and `TestImportVerifiesTheRevisionsOfCouchDB` against CouchDB itself. Cost: up to five MD5 hashes for each stock revision, and a search through at most 32 MiB of candidates, from the first 8 MiB of unverified lines.
 
+PouchDB's hash only serves that search. On Node.js it covers the low byte of each character, and a version that took it as proof lost an edit from U+6797 to U+5B97
+despite `--edited` (`TestPouchDBHashProvesNoContent`). The search also refuses an unedited backup if an earlier migration changed a body under its `_rev`; that one needs `--unedited`.
+
 | Rejected on paper | Why |
 |---|---|
 | Refuse at any mismatch, or at one beside lines that verify | Unedited backups have such lines: random ids, ids from `new_edits=false` as in `TestImportOfCouchbackupPreservesLeaves`, gzip-encoded attachments, and `2.0`, which a JavaScript tool writes as `2` |

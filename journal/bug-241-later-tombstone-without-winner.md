@@ -9,3 +9,6 @@
 **Test.** `TestPullCopiesNoLaterTombstoneWithoutItsWinner`.
 
 **Cost.** One more `_bulk_get` for such a batch.
+
+The first version checked the whole batch once any document had a later tombstone, and so withheld the listed tombstone of another document for good.
+`TestLaterTombstoneWithholdsNoneOfAnotherDocument` shows that.

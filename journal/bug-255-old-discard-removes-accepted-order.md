@@ -4,7 +4,7 @@
 
 **Cause.** That depot may not read the order, so it never learns that the author has uploaded the edit elsewhere, and reports the discard for good.
 
-**Fix.** A tablet follows a discard only from a server that holds one of its subscribed channels of the document. Otherwise it keeps the state and sets it aside.
+**Fix.** A tablet follows a discard only from a server that holds a subscribed, current channel of the document; a first version also counted former ones. Otherwise it keeps the state and sets it aside.
 
 **Rejected.** A depot that did not report such a discard would leave the author believing that its edit was uploaded.
 

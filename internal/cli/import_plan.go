@@ -82,8 +82,8 @@ func (w *importWriter) planRevisions(ctx context.Context, export *io.SectionRead
 		return nil
 	})
 	if id, line, isFound := detector.FindEdit(); isFound {
-		return nil, newExitError(exitUsage, "line %d: document %.200q was edited after the backup, because its _rev is the hash of another content. "+
-			"Pass --edited, which gives a new revision to each document that cannot be verified, or --unedited to keep their _rev", line, id)
+		return nil, newExitError(exitUsage, "line %d: document %.200q was edited without a new revision, because its _rev is the hash of another content. "+
+			"If the file was changed after the backup, pass --edited, which gives a new revision to each document that cannot be verified. Otherwise pass --unedited", line, id)
 	}
 	minGenerations := map[revisionKey]uint64{}
 	if err != nil || len(isSuspect) == 0 {

@@ -108,3 +108,31 @@ func TestSelectorPullsNoTombstoneBesideAnEditOfItsParent(t *testing.T) {
 	require.NoError(t, err)
 	requireLiveWithoutConflict(t, f.target)
 }
+
+func TestLaterTombstoneWithholdsNoneOfAnotherDocument(t *testing.T) {
+	f := newFixture(t, false)
+	var leaves [2]revtree.RevisionID
+	for index := range leaves {
+		leaves[index] = revtree.NewHashedRevisionID(1, [16]byte{byte(index + 1)})
+		writeEdits(t, f.source, store.Edit{ID: "order", Path: leaves[index : index+1], Body: []byte(`{}`)})
+	}
+	f.replicate()
+	writeEdits(t, f.target, store.Edit{ID: "order", Parent: leaves[0], Deleted: true})
+	writeEdits(t, f.source, store.Edit{ID: "order", Parent: leaves[1], Deleted: true})
+	listed := writeEdits(t, f.source, store.Edit{ID: "other", Body: []byte(`{}`)})
+	deleteOther := sync.OnceFunc(func() { writeEdits(t, f.source, store.Edit{ID: "other", Parent: listed, Deleted: true}) })
+	f.setInterceptor(func(_ http.ResponseWriter, r *http.Request, _ http.Handler) bool {
+		if strings.HasSuffix(r.URL.Path, "_bulk_get") {
+			deleteOther()
+		}
+		return false
+	})
+	f.replicate()
+	f.replicate()
+	require.NoError(t, f.target.View("order", func(d *store.Document) error {
+		if count := d.State.LiveLeafCount(); count != 0 {
+			t.Errorf("LiveLeafCount() = %d, expected 0", count)
+		}
+		return nil
+	}))
+}

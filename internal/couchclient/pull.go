@@ -101,12 +101,9 @@ func (p *puller) copyPage(ctx context.Context, source page, result *pageResult) 
 		result.deletedIDs[entry.id] = entry.isDeleted
 	}
 	var batch []document.Parsed
-	batchBytes, hasUnlistedTombstone := 0, false
+	batchBytes, hasUnlistedTombstone := 0, map[string]bool{}
 	storeBatch := func() error {
-		if p.filterName != "_selector" && !hasUnlistedTombstone {
-			return p.storeRevisions(ctx, batch, result)
-		}
-		revisions, err := p.omitResolutionTombstones(ctx, batch, result)
+		revisions, err := p.omitResolutionTombstones(ctx, batch, result, func(id string) bool { return p.filterName == "_selector" || hasUnlistedTombstone[id] })
 		if err != nil {
 			return err
 		}
@@ -137,7 +134,7 @@ func (p *puller) copyPage(ctx context.Context, source page, result *pageResult) 
 					return err
 				}
 			}
-			hasUnlistedTombstone = hasUnlistedTombstone || parsed.Deleted
+			hasUnlistedTombstone[reference.ID] = hasUnlistedTombstone[reference.ID] || parsed.Deleted
 		}
 		batch = append(batch, parsed)
 		batchBytes += len(data)

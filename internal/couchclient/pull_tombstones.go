@@ -15,14 +15,15 @@ import (
 
 // omitResolutionTombstones removes from batch the tombstones that would delete a document which is live at the source,
 // outside the channels, the selector or the page. A feed that passes the live leaf, or its deletion, lists them again.
-func (p *puller) omitResolutionTombstones(ctx context.Context, batch []document.Parsed, result *pageResult) ([]document.Parsed, error) {
+// It checks only the documents that mayLackLiveLeaf accepts.
+func (p *puller) omitResolutionTombstones(ctx context.Context, batch []document.Parsed, result *pageResult, mayLackLiveLeaf func(id string) bool) ([]document.Parsed, error) {
 	hasLiveLeaf, deletedRevisions := map[string]bool{}, map[string][][]revtree.RevisionID{}
 	for _, revision := range batch {
 		hasLiveLeaf[revision.ID] = hasLiveLeaf[revision.ID] || !revision.Deleted
 	}
 	var references []revisionReference
 	for _, revision := range batch {
-		if hasLiveLeaf[revision.ID] {
+		if hasLiveLeaf[revision.ID] || !mayLackLiveLeaf(revision.ID) {
 			continue
 		}
 		if deletedRevisions[revision.ID] == nil {

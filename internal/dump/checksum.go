@@ -57,7 +57,7 @@ func VerifyContent(record Record) Verdict {
 	switch {
 	case hasChecksum && checksum != computeChild(parsed.Revision, &parsed).Hash():
 		return Edited
-	case hasChecksum || newRevisionVerifier(&parsed).matchesContent(parsed.Body, parsed.Deleted):
+	case hasChecksum || newRevisionVerifier(&parsed).provesContent(parsed.Body, parsed.Deleted):
 		return Unedited
 	}
 	return Unverified

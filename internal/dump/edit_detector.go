@@ -46,9 +46,12 @@ func (d *EditDetector) AddRecord(record Record, verdict Verdict) {
 	}
 	d.collectValues(parsed.Body, 1)
 	byteCount := len(parsed.ID) + len(parsed.Body) + overheadBytes*(1+len(parsed.Attachments))
-	if verdict == Unverified && d.sampleBytes+byteCount <= maxSampleBytes {
+	if verdict != Unverified || d.sampleBytes+byteCount > maxSampleBytes {
+		return
+	}
+	if verifier := newRevisionVerifier(&parsed); !verifier.matchesContent(parsed.Body, parsed.Deleted) {
 		d.sampleBytes += byteCount
-		d.samples = append(d.samples, sampledRecord{newRevisionVerifier(&parsed), record.Line, bytes.Clone(parsed.Body), parsed.Deleted, byteCount})
+		d.samples = append(d.samples, sampledRecord{verifier, record.Line, bytes.Clone(parsed.Body), parsed.Deleted, byteCount})
 	}
 }
 

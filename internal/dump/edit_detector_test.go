@@ -23,14 +23,11 @@ func detectEdit(t *testing.T, export string) (unverifiedCount, editedLine int) {
 	t.Helper()
 	var detector EditDetector
 	require.NoError(t, Read(strings.NewReader(export), new(Summary), func(record Record) error {
-		verdict := VerifyContent(record)
-		if detector.AddRecord(record, verdict); verdict == Unverified {
-			unverifiedCount++
-		}
+		detector.AddRecord(record, VerifyContent(record))
 		return nil
 	}))
 	_, editedLine, _ = detector.FindEdit()
-	return unverifiedCount, editedLine
+	return len(detector.samples), editedLine
 }
 
 func TestEditDetectorReportsOnlyProvenEdits(t *testing.T) {
@@ -62,4 +59,15 @@ func TestReformattedNumberIsNoEdit(t *testing.T) {
 	if unverifiedCount, line := detectEdit(t, `{"_id":"a","hours":2.0,`+revision+`} {"_id":"b","hours":2,`+revision+`}`); unverifiedCount != 1 || line != 0 {
 		t.Errorf("%d unverified records and an edit in line %d, expected 1 and none", unverifiedCount, line)
 	}
+}
+
+// U+01FC and U+00FC have the same low byte, and so the same hash in PouchDB on Node.js.
+func TestPouchDBHashProvesNoContent(t *testing.T) {
+	export := strings.Replace(stockRevisions["PouchDB"], "ü", "\u01fc", 1)
+	require.NoError(t, Read(strings.NewReader(export), new(Summary), func(record Record) error {
+		if record.Line == 1 && VerifyContent(record) == Unedited {
+			t.Error("the edited line 1 counts as unedited")
+		}
+		return nil
+	}))
 }

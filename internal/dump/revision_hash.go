@@ -45,15 +45,18 @@ func hashAttachments(inputs []document.AttachmentInput) []revtree.Attachment {
 // matchesContent reports whether Coppice, CouchDB or PouchDB computes the revision for this content. A mismatch proves
 // nothing: an id may be random, or cover a gzip encoding, a number format or a member order that the export has lost.
 func (v *revisionVerifier) matchesContent(body []byte, isDeleted bool) bool {
-	isHashInput := func(input []byte) bool {
-		return revtree.NewHashedRevisionID(v.parent.Generation()+1, md5.Sum(input)) == v.revision
-	}
-	if document.ComputeRevisionID(v.parent, isDeleted, body, v.sortedAttachments) == v.revision || isHashInput(v.encodeCouchDBInput(body, isDeleted)) {
-		return true
-	}
-	return len(v.attachments) == 0 && slices.ContainsFunc(v.listPouchDBInputs(body, isDeleted), func(input []byte) bool {
-		return isHashInput(input) || isHashInput(truncateCodeUnits(input))
+	return v.provesContent(body, isDeleted) || len(v.attachments) == 0 && slices.ContainsFunc(v.listPouchDBInputs(body, isDeleted), func(input []byte) bool {
+		return v.isHashInput(input) || v.isHashInput(truncateCodeUnits(input))
 	})
+}
+
+// provesContent is matchesContent without PouchDB, whose hash is the same for characters with the same low byte.
+func (v *revisionVerifier) provesContent(body []byte, isDeleted bool) bool {
+	return document.ComputeRevisionID(v.parent, isDeleted, body, v.sortedAttachments) == v.revision || v.isHashInput(v.encodeCouchDBInput(body, isDeleted))
+}
+
+func (v *revisionVerifier) isHashInput(input []byte) bool {
+	return revtree.NewHashedRevisionID(v.parent.Generation()+1, md5.Sum(input)) == v.revision
 }
 
 // encodeCouchDBInput returns the term [Deleted, OldStart, OldRev, Body, Atts] of couch_db:new_revid.

@@ -43,7 +43,7 @@ func TestDiscardOnADepotReachesItsTablets(t *testing.T) {
 		t.Run(fmt.Sprint(channels), func(t *testing.T) {
 			runFleetTest(t, func(t *testing.T, f *fleet) {
 				hub := f.add("hub", node.RoleHub, node.Link{})
-				depot := f.addGrantedDepot("crew")
+				depot := f.addGrantedDepot("crew", "crew")
 				author, reader := f.addTablet("author", "crew", "depot"), f.addTablet("reader", "crew", "depot")
 				unsubscribed := f.add("unsubscribed", node.RoleTablet, node.Link{Upstreams: buildURLs("depot")})
 				hub.edit("order", "crew")
@@ -204,9 +204,9 @@ func TestDiscardWithAnotherDigestKeepsThePullCheckpoints(t *testing.T) {
 	})
 }
 
-// addGrantedDepot adds a depot of the hub that may read and write only channel.
-func (f *fleet) addGrantedDepot(channel string) *member {
-	f.grants["depot"] = store.Access{Name: "depot", Read: []string{channel}, Write: []string{channel}}
+// addGrantedDepot adds a depot of the hub that may read only channel, and write only writeChannel.
+func (f *fleet) addGrantedDepot(channel, writeChannel string) *member {
+	f.grants["depot"] = store.Access{Name: "depot", Read: []string{channel}, Write: []string{writeChannel}}
 	return f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub"), Channels: []string{channel}, Token: "depot"})
 }
 
@@ -214,7 +214,7 @@ func TestEarlierAuthorFollowsADiscard(t *testing.T) {
 	knownbug.ExpectFailure(t, 254, store.ErrDiscardedUpstream.Error())
 	runFleetTest(t, func(t *testing.T, f *fleet) {
 		f.add("hub", node.RoleHub, node.Link{})
-		depot, tablet := f.addGrantedDepot("crew"), f.addTablet("tablet", "crew", "depot")
+		depot, tablet := f.addGrantedDepot("crew", "crew"), f.addTablet("tablet", "crew", "depot")
 		waitUntilQuiescent()
 		tablet.edit("order", "crew")
 		tablet.sync()
@@ -230,10 +230,24 @@ func TestEarlierAuthorFollowsADiscard(t *testing.T) {
 }
 
 func TestForwardersDiscardRemovesNoAcceptedOrder(t *testing.T) {
+	t.Run("new order", func(t *testing.T) { checkForwardersDiscard(t, false) })
+	t.Run("former order of the depot", func(t *testing.T) { checkForwardersDiscard(t, true) })
+}
+
+func checkForwardersDiscard(t *testing.T, isReassigned bool) {
 	runFleetTest(t, func(t *testing.T, f *fleet) {
 		hub := f.add("hub", node.RoleHub, node.Link{})
-		depot := f.addGrantedDepot("other")
+		depot := f.addGrantedDepot("other", "log")
 		author, reader := f.addTablet("author", "crew", "depot"), f.addTablet("reader", "crew", "hub")
+		generation := uint64(1)
+		if isReassigned {
+			hub.edit("order", "other")
+			hub.edit("order", "crew")
+			author.setLink("crew", "hub")
+			author.sync()
+			author.setLink("crew", "depot")
+			generation = 3
+		}
 		waitUntilQuiescent()
 		author.edit("order", "crew")
 		author.requireIncompleteSync()
@@ -241,12 +255,12 @@ func TestForwardersDiscardRemovesNoAcceptedOrder(t *testing.T) {
 		require.NoError(t, depot.discardRefused("order"))
 		author.setLink("crew", "hub")
 		author.sync()
-		hub.requireGenerations("order", 1)
+		hub.requireGenerations("order", generation)
 		reader.sync()
-		reader.setLink("crew", "depot")
+		reader.setLink("crew other", "depot")
 		reader.requireIncompleteSync()
 		reader.requireIncompleteSync()
-		reader.requireGenerations("order", 1)
+		reader.requireGenerations("order", generation)
 		reader.setLink("crew", "hub")
 		reader.sync()
 		reader.requireUploadState("order", uploads.StateUploaded)
