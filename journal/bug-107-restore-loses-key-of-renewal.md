@@ -15,3 +15,4 @@
 **Second fix.** A key that a rotation generated is signed by its predecessor, and a depot returns it ([bug 54](bug-54-revocations-that-do-not-hold.md)), so the tokens that it issued stay valid, provided that the hub can verify one depot's token ([bug 221](bug-221-depot-token-of-later-key.md)).
 
 **Left.** A token that was issued, not renewed, with a lost key that a restore generated. Nothing that the hub trusts has signed that key, so accepting it from a depot would let a depot issue tokens (`TestTokenThatWasIssuedBetweenTwoRestoresStaysValid`).
+Nor does a later key return once a depot of 0.3.0 has reported the revocation of its endorser, since the endorser's thief could have signed it (`TestLaterKeyReturnsAfterAnEarlierDepotReportedItsEndorserRevoked`).

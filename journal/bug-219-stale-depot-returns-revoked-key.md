@@ -16,3 +16,4 @@ operator repeats it, and over 4,096 of them do so for good. Their tokens must th
 
 **Left,** as part of bug 54. If the stale depot reports first, the hub accepts what that depot accepts until another reports, as it does for the keys of its snapshot.
 That lasts if the revocation's signer is outside the chain, or if only depots of 0.3.0 hold that signer. Believing such a revocation would let any depot revoke the returned keys.
+`TestStaleDepotThatReportsFirstMakesNoRevokedTokenValid` is expected to fail.

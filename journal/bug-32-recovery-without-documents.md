@@ -18,5 +18,8 @@ readiness machine.
 **Cost.** Availability. While such a document is missing, a server and a tablet that lost data refuse listings, queries and the normal `_changes`
 feed. A new node whose reachable upstreams lack a channel waits for the others.
 
-**Left.** A tablet with an empty disk counts as new, and completes from such a server: `TestEmptyTabletDeniesNoDocumentBehindAnIncompleteServer`.
-Refusing every absence there would break each new tablet of a depot for one lost photo. Sending the hashes of the unrecovered ids is untried.
+**Second fix.** A tablet with an empty disk counts as new, and completes from such a server. The server's `Hello` now has the hashes of up to 1,024 unrecovered ids, at 8 bytes each,
+and that tablet refuses their absence until a server has delivered them (`TestEmptyTabletDeniesNoDocumentBehindAnIncompleteServer`).
+
+**Left.** Its listings lack them (`TestEmptyTabletRefusesListingsBehindAnIncompleteServer`): the server does not know their channels, so refusing would break each new tablet for one lost photo.
+It also denies further ids, and those that a copied server lacks.

@@ -155,14 +155,20 @@ func (a *Authenticator) addEnrolment(batch *recordBatch, credential Credential, 
 		if !replace {
 			return claims{}, fmt.Errorf("%w: %q already has a credential; replace or revoke it", ErrNameInUse, credential.Name)
 		}
-		enrolledAt, validSince = a.addRevocation(batch, previous, false), max(1, previous.credential.value.ValidSince)
-		if previous.enrolledAt == previous.credential.value.EnrolledAt {
+		stored, finalCutoff := previous.credential.value, a.replica.signedRevocations.getCutoff(finalRevocationPrefix+credential.Name)
+		enrolledAt, validSince = a.addRevocation(batch, previous, false), max(1, stored.ValidSince, finalCutoff)
+		// A replacement that a restore has lost was enrolled at the cut-off time of its revocation.
+		wasOnlyReplaced := previous.enrolledAt == previous.revocation.value.EnrolledBefore && finalCutoff <= stored.EnrolledAt
+		if previous.enrolledAt == stored.EnrolledAt || wasOnlyReplaced && time.Since(time.UnixMilli(previous.enrolledAt)) < FormerGrantLifetime {
 			former = previous.credential.value.listReplacedGrants(credential.Grants, enrolledAt)
 		}
 	} else if replace {
 		// A token is valid without its record, which a restore may have lost or another hub may hold.
 		addUpdate(batch, previous.revocation, revocationRecord{EnrolledBefore: enrolledAt})
 		a.addSignedRevocation(batch, previous.revocation.id, enrolledAt)
+	}
+	if previous.enrolledAt > 0 && !previous.isActive() {
+		a.addSignedRevocation(batch, finalRevocationPrefix+credential.Name, validSince)
 	}
 	if previous.enrolledAt > 0 {
 		a.addSignedRevocation(batch, reissuePrefix+credential.Name, enrolledAt)

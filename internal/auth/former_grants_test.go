@@ -85,3 +85,27 @@ func TestConcurrentReplacementsKeepTheFormerGrantsOfBoth(t *testing.T) {
 		})
 	}
 }
+
+func TestRepeatedReplacementAfterARestoreKeepsFormerGrants(t *testing.T) {
+	for isRevoked, expectedCount := range map[bool]int{false: 1, true: 0} {
+		bubbletest.Run(t, func(t *testing.T) {
+			request := IssueRequest{Credentials: []Credential{{Name: "tablet-1", Grants: Grants{"orders": {Write: []string{"crew-2"}}}}}, Replace: true}
+			hub := openAuthenticator(t, Options{})
+			issueToken(t, hub, "tablet-1")
+			restored := copyNode(t, hub, RoleHub)
+			if time.Sleep(time.Second); isRevoked {
+				require.NoError(t, hub.Revoke("tablet-1", false))
+			}
+			time.Sleep(time.Second)
+			_, err := hub.Issue(request)
+			require.NoError(t, err)
+			returnSignedRevocations(t, copyNode(t, hub, RoleDepot), restored)
+			issued, err := restored.Issue(request)
+			require.NoError(t, err)
+			access, _ := requireValidToken(t, restored, issued[0].Token).Access("orders")
+			if former, err := restored.ListFormerAccess("orders", access); err != nil || len(former) != expectedCount {
+				t.Errorf("isRevoked=%t: ListFormerAccess() = %v, %v, expected %d elements", isRevoked, former, err, expectedCount)
+			}
+		})
+	}
+}

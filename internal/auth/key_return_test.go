@@ -8,6 +8,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -88,4 +89,39 @@ func TestUnverifiedCutoffsAreBounded(t *testing.T) {
 	if count, err := hub.updateUnverifiedCutoffs(unverified); err != nil || count != maxUnverifiedCutoffs+1 {
 		t.Errorf("updateUnverifiedCutoffs() = %d, %v, expected %d", count, err, maxUnverifiedCutoffs+1)
 	}
+}
+
+// rotateAfterSnapshot returns a hub that signs with a key which its snapshot lacks, and the id of that key's endorser.
+func rotateAfterSnapshot(t *testing.T) (hub, snapshot *Authenticator, endorserID string) {
+	t.Helper()
+	hub = openAuthenticator(t, Options{})
+	snapshot = copyNode(t, hub, RoleHub)
+	endorserID, err := hub.RotateKey()
+	require.NoError(t, err)
+	_, err = hub.RotateKey()
+	require.NoError(t, err)
+	return hub, snapshot, endorserID
+}
+
+func TestStaleDepotThatReportsFirstMakesNoRevokedTokenValid(t *testing.T) {
+	knownbug.ExpectFailure(t, 54, "expected authentication failed")
+	hub, snapshot, _ := rotateAfterSnapshot(t)
+	token := issueToken(t, hub, "thief")
+	staleDepot := copyNode(t, hub, RoleDepot)
+	require.NoError(t, hub.Revoke("thief", false))
+	revocationTransport{hub: snapshot, afterPage: func() {}}.deliverReport(t, staleDepot)
+	requireInvalidToken(t, snapshot, token)
+}
+
+func TestLaterKeyReturnsAfterAnEarlierDepotReportedItsEndorserRevoked(t *testing.T) {
+	knownbug.ExpectFailure(t, 107, "signing key is not known")
+	hub, snapshot, endorserID := rotateAfterSnapshot(t)
+	token := issueToken(t, hub, "tablet-1")
+	require.NoError(t, hub.RevokeKey(endorserID))
+	depot := copyNode(t, hub, RoleDepot)
+	snapshot.lossTime.Store(hub.replica.signedRevocations.getCutoff(keyPrefix + endorserID))
+	for _, omitsKeyIDs := range []bool{true, false} {
+		revocationTransport{snapshot, omitsKeyIDs, func() {}}.deliverReport(t, depot)
+	}
+	requireValidToken(t, snapshot, token)
 }

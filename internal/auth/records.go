@@ -21,6 +21,9 @@ const (
 	// reissuePrefix names no record, only a signed revocation: its Before is the enrolment time of a credential that
 	// follows a revocation. A depot thus tells a restored hub that the revoked credential is not the latest.
 	reissuePrefix = "reissue:"
+	// finalRevocationPrefix names only a signed revocation, whose Before is the ValidSince of a credential that follows
+	// a final revocation. It sorts before reissuePrefix, so that a depot returns it first.
+	finalRevocationPrefix = "final-revocation:"
 	// passwordPrefix names only a signed revocation too, which ends the user's passwords that were set before it.
 	passwordPrefix = "password:"
 	// signedRevocationPrefix is followed by the id of another record.

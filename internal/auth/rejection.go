@@ -74,3 +74,9 @@ func IsAlternativeOf(candidate, token string) bool {
 	parsed, isValid := parseUnverified(token)
 	return isOtherValid && isValid && other.Subject == parsed.Subject && other.EnrolledAt == parsed.EnrolledAt && other.keyID != parsed.keyID
 }
+
+// NamesCurrentKeyAsRevoked reports whether reason quotes a server that refused a token because this hub's signing key was revoked.
+func (a *Authenticator) NamesCurrentKeyAsRevoked(reason string) bool {
+	signer := a.attestationSigner.Load()
+	return signer != nil && strings.Contains(reason, strings.TrimPrefix(signer.recordID, keyPrefix)+" "+revokedReason)
+}

@@ -131,7 +131,7 @@ func (a *Authenticator) AcceptSignedRevocations(sender *Principal, page SignedRe
 
 func isRevocableRecord(id string) bool {
 	kind, name, _ := strings.Cut(id, ":")
-	return slices.Contains([]string{keyPrefix, revocationPrefix, reissuePrefix, userPrefix, passwordPrefix}, kind+":") && ValidateName(name) == nil
+	return slices.Contains([]string{keyPrefix, revocationPrefix, reissuePrefix, finalRevocationPrefix, userPrefix, passwordPrefix}, kind+":") && ValidateName(name) == nil
 }
 
 // HasUnreportedDepot tells whether a depot with a valid credential has sent no last page to this process.

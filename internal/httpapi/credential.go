@@ -39,6 +39,9 @@ func (h *credentialHandler) issueCredentials() error {
 	if err := h.decodeJSON(&request); err != nil {
 		return err
 	}
+	if err := h.server.node.CheckSigningKey(); err != nil {
+		return err
+	}
 	issued, err := h.server.options.Authenticator.Issue(auth.IssueRequest{
 		Credentials: request.Credentials, Lifetime: time.Duration(request.LifetimeSeconds) * time.Second, Replace: request.Replace,
 	})

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"reflect"
 	"slices"
 	"time"
@@ -50,6 +51,14 @@ func (n *Node) AuthStatus() *AuthStatus {
 		status.LagSeconds = max(0, time.Since(*currentAt).Seconds())
 	}
 	return status
+}
+
+// CheckSigningKey fails if a peer has revoked this hub's signing key. The revocation cannot arrive, because that key signed the hub's own token.
+func (n *Node) CheckSigningKey() error {
+	if authenticator := n.authenticator.Load(); authenticator != nil && authenticator.NamesCurrentKeyAsRevoked(n.GetVerdict(authDatabase).Reason) {
+		return fmt.Errorf("%w: a peer has revoked this hub's signing key; issue this hub a new token on that peer, and install it first", ErrNotReady)
+	}
+	return nil
 }
 
 // SetAuthenticator lets the node sign and verify attestations, exchange revocations, and end the

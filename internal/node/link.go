@@ -46,6 +46,8 @@ type link struct {
 	sessions sync.WaitGroup
 	// syncMutex serializes one-shot syncs.
 	syncMutex chan struct{}
+	// flushMutex orders the writes of the status. It is a channel because it is held during fsync.
+	flushMutex chan struct{}
 	// subscriptionMutex serializes followGrants, which counts its changes in subscriptionVersion.
 	subscriptionMutex   sync.Mutex
 	subscriptionVersion atomic.Uint64
@@ -116,7 +118,7 @@ func (n *Node) startLink(database *store.Database, settings Link) error {
 	if err := n.supervisor.BeginTask(); err != nil {
 		return err
 	}
-	l := &link{node: n, database: database, settings: settings, syncMutex: make(chan struct{}, 1), startTime: time.Now()}
+	l := &link{node: n, database: database, settings: settings, syncMutex: make(chan struct{}, 1), flushMutex: make(chan struct{}, 1), startTime: time.Now()}
 	l.connections, l.disconnections, l.peerSessions = make(chan struct{}, 1), make(chan struct{}, 1), map[uint64][]*peerSession{}
 	if settings.Database == authDatabase && n.options.Role == RoleDepot {
 		l.signedRevocationTargets = make(chan string, 1)
@@ -429,7 +431,11 @@ func (l *link) syncOnce(ctx context.Context, onProgress func(replicate.Progress)
 		l.renewTokenIfDue(ctx)
 	}
 	// A relayed refusal makes the sync try the other upstreams, whose failures must not hide it.
-	if noticeError := l.checkNotices(&result); err == nil || result.CaughtUp {
+	noticeError := l.checkNotices(&result)
+	if noticeError != nil {
+		l.flushStatus() // After a crash, the status must not call a document uploaded whose refusal the caller has seen.
+	}
+	if err == nil || result.CaughtUp {
 		err = errors.Join(noticeError, err)
 	}
 	if result.Peer != "" && l.settings.Database != authDatabase {

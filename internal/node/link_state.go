@@ -77,6 +77,8 @@ func (l *link) markDirtyLocked() {
 }
 
 func (l *link) flushStatus() {
+	l.flushMutex <- struct{}{}
+	defer func() { <-l.flushMutex }()
 	l.mutex.Lock()
 	dirty, stored := l.dirty, l.stored
 	l.dirty = false

@@ -60,3 +60,21 @@ func TestAuthorLearnsOfARefusalOutsideItsChannels(t *testing.T) {
 		})
 	}
 }
+
+func TestRefusalThatASyncReportedOutlastsACrash(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		crew := []string{"crew"}
+		f.add("hub", node.RoleHub, node.Link{})
+		depot := f.addSubscriber("depot", node.RoleDepot, "hub", []string{"crew", "reports"}, crew)
+		waitUntilQuiescent()
+		author := f.addTablet("author", "reports", "depot")
+		depot.SetOnline(false)
+		author.edit("report", "reports")
+		author.sync()
+		depot.reconnect()
+		_, err := author.Sync(t.Context(), databaseName, nil)
+		require.ErrorIs(t, err, node.ErrIncomplete)
+		author.restartFrom(author.copyDisk())
+		author.requireBacklog(1, 1)
+	})
+}

@@ -59,6 +59,10 @@ func (n *Node) OpenClientHandle(database *store.Database, access store.Access) (
 		policy.Cause, policy.RefusesAbsence = newNotReadyError(database.Name(), verdict), verdict.RefusesAbsence
 		policy.RefusesListings = policy.RefusesListings || verdict.Documents.AwaitsCatchUp()
 	}
+	if policy.Cause == nil && len(database.GetUpstreamUnrecovered()) > 0 {
+		policy.Cause = fmt.Errorf("%w: the upstream of database %q had not recovered this document at the last sync", ErrNotReady, database.Name())
+		policy.AreHeldDocumentsCurrent = true
+	}
 	if policy.Cause != nil {
 		handle = handle.WithStaleReadPolicy(policy)
 	}
@@ -139,6 +143,9 @@ func (n *Node) OverrideRecovery(name string) error {
 func (n *Node) clearRecovery(name string) error {
 	database, err := n.store.Database(name)
 	if err != nil {
+		return err
+	}
+	if err := database.SetUpstreamUnrecovered(nil); err != nil {
 		return err
 	}
 	sources, _ := database.UnrecoveredSources()

@@ -51,6 +51,8 @@ type observedSession struct {
 	// recordedDeferred and wasSettled describe the pull that recordUnrecovered has last stored.
 	recordedDeferred                []replicate.Deferral
 	hasRecordedDeferred, wasSettled bool
+	// unrecoveredHashes is that of the server's Hello.
+	unrecoveredHashes []uint64
 	// checkedAuthSequence is the state of authDatabase in which the server was last found unrevoked.
 	checkedAuthSequence uint64
 }
@@ -116,6 +118,7 @@ func (l *link) checkRecovery() error {
 func (o *sessionObserver) observeHello(peer *protocol.Hello) error {
 	l, delivery := o.link, &o.session.delivery
 	delivery.Server, delivery.Coverage = peer.Name, (*readiness.Coverage)(peer.Coverage)
+	o.session.unrecoveredHashes = peer.UnrecoveredHashes
 	delivery.IsHub, o.session.hasHello = peer.Role == string(RoleHub), true
 	if err := o.checkPeerCredential(); err != nil {
 		return err
@@ -176,7 +179,8 @@ func (o *sessionObserver) observeProgress(progress replicate.Progress) {
 	if !pull.HasInitialChanges() {
 		return
 	}
-	if err := o.recordUnrecovered(pull, len(progress.MissingChannels) == 0 || o.isExhausted()); err != nil {
+	hasEveryChannel := len(progress.MissingChannels) == 0 || o.isExhausted()
+	if err := errors.Join(o.recordUnrecovered(pull, hasEveryChannel), o.recordUpstreamUnrecovered(pull, hasEveryChannel)); err != nil {
 		l.node.logger.Warn("cannot store which documents the recovery lacks", "database", l.settings.Database, "error", err)
 		return
 	}

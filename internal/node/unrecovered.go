@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -47,6 +48,25 @@ func (o *sessionObserver) recordUnrecovered(pull *replicate.Direction, hasEveryC
 	}
 	session.recordedDeferred, session.wasSettled, session.hasRecordedDeferred = deferred, pull.Settled, err == nil
 	return err
+}
+
+// recordUpstreamUnrecovered keeps an empty tablet, which completes from an incomplete server, from denying the documents
+// that the server lacks. It forgets each once a server that does not lack it has delivered everything.
+func (o *sessionObserver) recordUpstreamUnrecovered(pull *replicate.Direction, hasEveryChannel bool) error {
+	database, announced := o.link.database, o.session.unrecoveredHashes
+	stored := database.GetUpstreamUnrecovered()
+	isWholeList := o.session.delivery.Coverage == nil || len(announced) > 0 && len(announced) < protocol.MaxUnrecoveredHashes
+	switch {
+	case len(announced) > 0 && o.link.gate.verdict.Load().RefusesAbsence:
+		return database.SetUpstreamUnrecovered(slices.Concat(stored, announced))
+	case len(stored) > 0 && isWholeList && hasEveryChannel && pull.DeferredCount == 0:
+		// After an error, as on a full disk, the documents stay refused until the next progress.
+		_ = database.SetUpstreamUnrecovered(slices.DeleteFunc(slices.Clone(announced), func(hash uint64) bool {
+			_, isStored := slices.BinarySearch(stored, hash)
+			return !isStored
+		}))
+	}
+	return nil
 }
 
 // scheduleUnrecoveredPull returns nil unless source is a peer from which documents are awaited. Only a pull of

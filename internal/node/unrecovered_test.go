@@ -274,13 +274,62 @@ func TestServerWithUnrecoveredDocumentsEndsNoRecovery(t *testing.T) {
 }
 
 func TestEmptyTabletDeniesNoDocumentBehindAnIncompleteServer(t *testing.T) {
-	knownbug.ExpectFailure(t, 32, "document not found, expected node is not ready")
+	bubbletest.Run(t, func(t *testing.T) {
+		link := node.Link{Database: databaseName, Upstreams: buildURLs("depot"), Channels: []string{"crew"}, Manual: true}
+		depot, tablet := restoreBehindIncompleteDepot(newFleet(t), link)
+		tablet.restartFrom(vfs.NewCrashableMem(), link)
+		tablet.sync()
+		tablet.restartFrom(tablet.copyDisk())
+		require.ErrorIs(t, tablet.readAsClient("order"), node.ErrNotReady)
+		require.ErrorIs(t, tablet.readAsClient("absent"), store.ErrNotFound)
+		depot.SetAttachmentsPaused(false)
+		depot.sync()
+		tablet.sync()
+		require.NoError(t, tablet.readAsClient("order"))
+		if hashes := tablet.getDatabase().GetUpstreamUnrecovered(); len(hashes) > 0 {
+			t.Errorf("GetUpstreamUnrecovered() = %v, expected none", hashes)
+		}
+	})
+}
+
+func TestEmptyTabletRefusesListingsBehindAnIncompleteServer(t *testing.T) {
+	knownbug.ExpectFailure(t, 32, "expected node is not ready")
 	bubbletest.Run(t, func(t *testing.T) {
 		link := node.Link{Database: databaseName, Upstreams: buildURLs("depot"), Channels: []string{"crew"}, Manual: true}
 		_, tablet := restoreBehindIncompleteDepot(newFleet(t), link)
 		tablet.restartFrom(vfs.NewCrashableMem(), link)
 		tablet.sync()
-		require.ErrorIs(t, tablet.readAsClient("order"), node.ErrNotReady)
+		handle, err := tablet.OpenClientHandle(tablet.getDatabase(), store.FullAccess)
+		require.NoError(t, err)
+		require.ErrorIs(t, handle.CheckListing(), node.ErrNotReady)
+	})
+}
+
+func TestUnrecoveredDocumentDoesNotReturnToItsFormerCrew(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
+		f := newFleet(t)
+		hub := f.add("hub", node.RoleHub, node.Link{})
+		depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub"), Manual: true})
+		tablet := f.addTablet("tablet", "crew", "depot")
+		hub.edit("order", "crew")
+		depot.sync()
+		tablet.sync()
+		backup := depot.backUpToDisk()
+		hub.edit("order", "other", hub.storeAttachment([]byte("pixels")))
+		depot.sync()
+		tablet.sync()
+		depot.restartFrom(backup)
+		depot.SetAttachmentsPaused(true)
+		_, err := depot.Sync(t.Context(), databaseName, nil)
+		require.ErrorIs(t, err, node.ErrIncomplete)
+		require.NoError(t, depot.OverrideRecovery(auth.DatabaseName))
+		_, err = tablet.Sync(t.Context(), databaseName, nil)
+		require.ErrorIs(t, tablet.readAsClient("order"), store.ErrNotFound)
+		require.ErrorIs(t, err, node.ErrIncomplete)
+		depot.SetAttachmentsPaused(false)
+		depot.sync()
+		tablet.sync()
+		require.ErrorIs(t, tablet.readAsClient("order"), store.ErrNotFound)
 	})
 }
 

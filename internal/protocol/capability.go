@@ -49,6 +49,8 @@ const (
 	CapabilityPendingCounts
 	// CapabilityFingerprints adds the have set that asks for fingerprints, and the transfer that has them.
 	CapabilityFingerprints
+	// CapabilityUnrecoveredHashes adds Hello.UnrecoveredHashes.
+	CapabilityUnrecoveredHashes
 	capabilityLimit
 )
 

@@ -134,6 +134,9 @@ func (m *Hello) transcode(c *codec) {
 		transcodeList(c, &coverage.Closed, MaxChannels, (*codec).transcodeText)
 		transcodeList(c, &coverage.Awaited, MaxChannels, (*codec).transcodeText)
 	})
+	if hasCoverage && c.hasTrailer(len(m.UnrecoveredHashes) > 0) {
+		transcodeList(c, &m.UnrecoveredHashes, MaxUnrecoveredHashes, (*codec).transcodeFixed64)
+	}
 }
 
 func transcodeCursor(c *codec, cursor *Cursor) {

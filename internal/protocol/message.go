@@ -64,7 +64,13 @@ type Hello struct {
 	HeldChannels []string
 	// Coverage is sent by a server whose database is incomplete.
 	Coverage *Coverage
+	// UnrecoveredHashes, from a server with a Coverage under CapabilityUnrecoveredHashes, has the XXH3 hashes of the ids
+	// that its recovery has ended without. A list of MaxUnrecoveredHashes may be truncated.
+	UnrecoveredHashes []uint64
 }
+
+// MaxUnrecoveredHashes keeps a Hello small enough for a short connection.
+const MaxUnrecoveredHashes = 1024
 
 // Precedes tells whether the client sent m before other. Both must have the same current epoch.
 func (m *Hello) Precedes(other *Hello) bool {

@@ -153,6 +153,10 @@ func (s *session) answerHello(ctx context.Context, proposal *protocol.Proposal) 
 	isNewTablet := peer.Role == tabletRole && peer.DocumentCount == 0 && !s.hasCapability(protocol.CapabilitySendTimes)
 	if local.Coverage == nil && s.options.MayLackDocuments && s.hasCapability(protocol.CapabilityRecovery) && !isNewTablet {
 		local.Coverage = &protocol.Coverage{}
+		if peer.Role == tabletRole && s.hasCapability(protocol.CapabilityUnrecoveredHashes) {
+			hashes := s.database.ListUnrecoveredHashes()
+			local.UnrecoveredHashes = hashes[:min(len(hashes), protocol.MaxUnrecoveredHashes)]
+		}
 	}
 	var err error
 	if local.RolledBack, err = s.detectRollback(); err != nil {

@@ -47,10 +47,14 @@ func (s *session) getScope() []string {
 
 // getPeerHandle returns the handle that merges the peer's states and reads those for it. It tells the store of an earlier release.
 func (s *session) getPeerHandle() *store.Handle {
-	if !s.peer.Capabilities.Has(protocol.CapabilityFilter) { // The first capability that release 0.3.0 lacks.
-		return s.options.Handle.WithEarlierReleaseSender()
+	handle := s.options.Handle
+	if s.options.MayLackDocuments && s.servesSubscriber() {
+		handle = handle.WithoutUnrecovered()
 	}
-	return s.options.Handle
+	if !s.peer.Capabilities.Has(protocol.CapabilityFilter) { // The first capability that release 0.3.0 lacks.
+		return handle.WithEarlierReleaseSender()
+	}
+	return handle
 }
 
 // computeBatchBytes returns the size, before compression, of the documents that are read and compressed together.

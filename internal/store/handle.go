@@ -26,6 +26,8 @@ type Handle struct {
 	answersDepotQuery bool
 	// hasEarlierReleaseSender is set by WithEarlierReleaseSender.
 	hasEarlierReleaseSender bool
+	// withholdsUnrecovered is set by WithoutUnrecovered.
+	withholdsUnrecovered bool
 	// current is the Handle with the credential's present grants, if those of this one are former ones.
 	current *Handle
 	// omitsRemovalsThrough is set by WithoutPastRemovals.

@@ -2,6 +2,9 @@ package store
 
 import (
 	"fmt"
+	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/portmere/coppice/internal/store/layout"
 )
@@ -17,6 +20,8 @@ type StaleReadPolicy struct {
 	RefusesListings bool
 	// AllowsCreation lets an unrecovered document be created, and then serves it; see AddUnrecovered.
 	AllowsCreation bool
+	// AreHeldDocumentsCurrent tells that only absent documents are covered, so that a query may use an index.
+	AreHeldDocumentsCurrent bool
 
 	isCreating bool
 }
@@ -50,6 +55,11 @@ func (h *Handle) isUnrecovered(id string, sequence uint64) bool {
 	return h.staleReadPolicy != nil && set.contains(id) && (!h.staleReadPolicy.AllowsCreation || sequence <= set.Sequence)
 }
 
+func (h *Handle) isUnrecoveredUpstream(id string) bool {
+	_, isFound := slices.BinarySearch(h.database.GetUpstreamUnrecovered(), xxh3.HashString(id))
+	return isFound
+}
+
 // checkCurrent decides on the state of id that was stored at sequence, which is 0 if there is none.
 func (h *Handle) checkCurrent(id string, sequence uint64) error {
 	if h.isUnrecovered(id, sequence) || h.staleReadPolicy != nil && h.database.MayBeDamaged(id) && sequence <= h.database.RecoverySequence() {
@@ -62,7 +72,7 @@ func (h *Handle) checkStaleRead(id string, stored *layout.Header) error {
 	if h.staleReadPolicy == nil || h.staleReadPolicy.isCreating && !stored.IsVisible() {
 		return nil
 	}
-	if h.staleReadPolicy.RefusesAbsence && !stored.IsHeld() {
+	if h.staleReadPolicy.RefusesAbsence && !stored.IsHeld() || !stored.Exists() && h.isUnrecoveredUpstream(id) {
 		return fmt.Errorf("document %q may exist on a server: %w", id, h.staleReadPolicy.Cause)
 	}
 	return h.checkCurrent(id, stored.Sequence)

@@ -93,7 +93,7 @@ func (h *Handle) NewQueryCursor(query Query) *QueryCursor {
 	}
 	c.maxCandidateBytes = int(h.database.engine.store.tuning.MemtableBytes / 4)
 	// Only a sweep sees every document that may be out of date, and its _conflicts.
-	c.usesSweep = h.staleReadPolicy != nil || query.Order != nil && query.Order.MayFilterConflicts()
+	c.usesSweep = h.staleReadPolicy != nil && !h.staleReadPolicy.AreHeldDocumentsCurrent || query.Order != nil && query.Order.MayFilterConflicts()
 	return c
 }
 

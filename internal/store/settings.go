@@ -33,6 +33,8 @@ type settings struct {
 	RecoverySequence *uint64      `json:"recovery_sequence,omitzero"`
 	// Unrecovered outlasts NeedsRecovery. It is nil if it is empty.
 	Unrecovered *unrecoveredSet `json:"unrecovered,omitzero"`
+	// UpstreamUnrecovered is the value of SetUpstreamUnrecovered.
+	UpstreamUnrecovered []uint64 `json:"upstream_unrecovered,omitempty"`
 	// Subscription is nil on a node that holds everything.
 	Subscription []string `json:"subscription,omitzero"`
 	Epochs       []Epoch  `json:"epochs"`

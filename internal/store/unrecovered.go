@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"maps"
 	"slices"
 
@@ -101,6 +102,50 @@ func (st *settingsStore) RetainUnrecovered(source int, deferredIDs []string) err
 		if kept := slices.DeleteFunc(hashes, func(hash uint64) bool { return !isDeferred[hash] }); len(kept) < len(hashes) {
 			s.Unrecovered = s.Unrecovered.replaceSource(source, kept)
 		}
+		return nil
+	})
+}
+
+var errUnrecovered = errors.New("the server has lost a later state of the document, and has not recovered it yet")
+
+// WithoutUnrecovered returns a Handle that sends an error in place of the old state of an unrecovered document.
+// That state could return the document to a subscriber that has dropped a later one.
+func (h *Handle) WithoutUnrecovered() *Handle {
+	restricted := *h
+	restricted.withholdsUnrecovered = true
+	return &restricted
+}
+
+func (h *Handle) isWithheldAsUnrecovered(id string, sequence uint64) bool {
+	set := h.database.settings.Load().Unrecovered
+	return h.withholdsUnrecovered && set.contains(id) && sequence <= set.Sequence
+}
+
+// ListUnrecoveredHashes returns the sorted hashes of the ids that are awaited from any source.
+func (st *settingsStore) ListUnrecoveredHashes() (hashes []uint64) {
+	if set := st.settings.Load().Unrecovered; set != nil {
+		for _, scope := range set.BySource {
+			hashes = append(hashes, scope.IDHashes...)
+		}
+	}
+	slices.Sort(hashes)
+	return slices.Compact(hashes)
+}
+
+// GetUpstreamUnrecovered returns the hashes of SetUpstreamUnrecovered, sorted. The caller must not modify them.
+func (st *settingsStore) GetUpstreamUnrecovered() []uint64 {
+	return st.settings.Load().UpstreamUnrecovered
+}
+
+// SetUpstreamUnrecovered durably makes a StaleReadPolicy refuse the absence of the documents with hashes,
+// which come from the ListUnrecoveredHashes of an upstream.
+func (st *settingsStore) SetUpstreamUnrecovered(hashes []uint64) error {
+	hashes = slices.Compact(slices.Sorted(slices.Values(hashes)))
+	if slices.Equal(hashes, st.GetUpstreamUnrecovered()) {
+		return nil
+	}
+	return st.updateSettings(func(s *settings) error {
+		s.UpstreamUnrecovered = hashes
 		return nil
 	})
 }

@@ -1,0 +1,9 @@
+# Bug 246: a hub issued tokens with a key that its peer had revoked
+
+**Found by** the tester of the operator's tools.
+
+**Cause.** That key had signed the hub's own token, so the peer refused it and the revocation never arrived.
+
+**Fix.** While the peer's refusal names its current key, the hub refuses to issue, and says to get a token from the peer. A rotation was rejected: the next key may be revoked too.
+
+**Test.** `TestHubDoesNotIssueWithAKeyThatItsPeerHasRevoked`. The reproduction expects that command to succeed; it passes when the peer issues.

@@ -1,0 +1,13 @@
+# Bug 274: a server sent the old state of an unrecovered document
+
+**Found by** the tester of the operator's tools.
+
+**Symptom.** The restored hub answered 503 for an order, and its former crew's tablet showed it again, older than its own edit.
+
+**Cause.** Only reads by clients were guarded.
+
+**Fix.** A server sends subscribers an error in place of that state, so they set the document aside and retry. Omitting the offer would move their checkpoint past it for good. Peers still get the state, or two restored hubs could wait for each other.
+
+**Test.** `TestUnrecoveredDocumentDoesNotReturnToItsFormerCrew`.
+
+**Cost.** A subscriber that requests such a document is not caught up until the server has it.
