@@ -36,6 +36,10 @@ One with own edits and fingerprints hides it and raises an entry of the version 
 Requesting the document from each server was rejected on paper: the depot drops it in its first round trip. Test: `TestDepotUploadsTheFingerprintsOfACarriedStateBeforeItDropsIt`.
 With real processes and two hubs, 6 of 6 orders had the false conflict before, and none after, on either hub. Cost: a flag in format 4, and for such a drop one more upload and two entries.
 
+**Two depots and one removal.** The tester of that fix showed that both raised the same entries, so the first upload made the removal cover the second depot, which dropped its fingerprints.
+The entry's name now includes a checksum of the fingerprints, and a server asks for them whenever a state with an offer has an auxiliary entry that it lacks.
+Test: `TestEachDepotUploadsItsFingerprintsForOneRemoval`. Cost: an entry for each depot, and one more round trip for a later reassignment of such a document.
+
 **Left.** After 16,384 later edits the fingerprint is gone: `TestIdenticalEditIsRecognizedAfterAnyNumberOfEdits` is expected to fail. No bounded record can do better. The two copies share only
 their id, and a node that has forgotten it cannot tell it from a real offline edit, which it must keep. The same holds for the ids that a tablet has evicted. Those that only nodes of 0.3.0 or earlier have pruned reach no hub.
 

@@ -107,13 +107,7 @@ func stopDepotAfterCarriedState(t *testing.T, isReassigned bool) {
 		f.editPastIdenticalRevision(depot, 32, 0)
 		depot.SetOnline(false)
 		carrier := f.add("carrier", node.RoleTablet, node.Link{Upstreams: buildURLs("hub"), Manual: true})
-		var transfer []byte
-		require.NoError(f.t, depot.getHandle().View("order", func(d *store.Document) (err error) {
-			transfer, err = revtree.AppendTransfer(nil, d.State, nil, revtree.TransferOptions{})
-			return err
-		}))
-		results, err := carrier.getHandle().Merge(store.MergeBatch{Documents: []store.Incoming{{ID: "order", Transfer: transfer}}, FromUpstream: true, Origin: 1})
-		require.NoError(f.t, errors.Join(err, results[0].Err))
+		f.copyStateWithoutFingerprints(depot, carrier)
 		carrier.sync()
 		f.hub.requireDocumentCount(2)
 		depot.SetOnline(true)
@@ -189,4 +183,48 @@ func TestReplacedHubGetsItsPeersFingerprintsAfterADepotHasRefilledIt(t *testing.
 		f.tablet.sync()
 		f.hub.requireGenerations("order", 32)
 	})
+}
+
+func TestEachDepotUploadsItsFingerprintsForOneRemoval(t *testing.T) {
+	runResumeTest(t, func(f *resumeFixture) {
+		link := node.Link{Upstreams: buildURLs("hub"), Channels: crewChannels, Manual: true}
+		first, second := f.add("first", node.RoleDepot, link), f.add("second", node.RoleDepot, link)
+		carrier := f.add("carrier", node.RoleTablet, node.Link{Upstreams: buildURLs("hub"), Manual: true})
+		f.editPastIdenticalRevision(second, 32, 0)
+		f.copyStateWithoutFingerprints(second, first)
+		require.NoError(t, first.getDatabase().SetRevsLimit(10))
+		for range 20 {
+			first.edit("order", "crew")
+		}
+		f.copyStateWithoutFingerprints(first, carrier)
+		carrier.sync()
+		f.hub.edit("order", "other")
+		removal := &store.Removal{IsComplete: true, RequestsFingerprints: true, Channels: crewChannels}
+		require.NoError(t, f.hub.getHandle().View("order", func(d *store.Document) error {
+			removal.VersionVector = append(removal.VersionVector, d.State.VersionVector()...)
+			return nil
+		}))
+		// Both depots receive the removal before either uploads.
+		for _, depot := range []*member{first, second} {
+			results, err := depot.getHandle().Merge(store.MergeBatch{Documents: []store.Incoming{{ID: "order", Removal: removal}}, FromUpstream: true, Origin: 1})
+			require.NoError(t, errors.Join(err, results[0].Err))
+		}
+		for _, depot := range []*member{first, second} {
+			depot.sync()
+			depot.sync()
+			depot.stop()
+		}
+		f.tablet.sync()
+		f.hub.requireGenerations("order", 53)
+	})
+}
+
+func (f *resumeFixture) copyStateWithoutFingerprints(source, target *member) {
+	var transfer []byte
+	require.NoError(f.t, source.getHandle().View("order", func(d *store.Document) (err error) {
+		transfer, err = revtree.AppendTransfer(nil, d.State, nil, revtree.TransferOptions{})
+		return err
+	}))
+	results, err := target.getHandle().Merge(store.MergeBatch{Documents: []store.Incoming{{ID: "order", Transfer: transfer}}, FromUpstream: true, Origin: 1})
+	require.NoError(f.t, errors.Join(err, results[0].Err))
 }

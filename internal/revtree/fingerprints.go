@@ -89,8 +89,7 @@ func (m *merger) checkFingerprints() error {
 		return nil
 	}
 	m.result.HasPathGap = m.hasPathGap()
-	hasNewOffer := !m.options.ToleratesGaps &&
-		m.versionVector.getReservedNumber(entryFingerprintOffer) > m.state.versionVector.getReservedNumber(entryFingerprintOffer)
+	hasNewOffer := !m.options.ToleratesGaps && m.mayHaveNewOffer()
 	m.result.NeedsFingerprints = m.senderFingerprints == nil && (m.result.HasPathGap || hasNewOffer)
 	if m.result.NeedsFingerprints && !m.options.DefersFingerprints {
 		return ErrFingerprintsOmitted
@@ -98,13 +97,27 @@ func (m *merger) checkFingerprints() error {
 	return nil
 }
 
-// entryFingerprintOffer counts the calls of OfferFingerprints. Followed by a revision id, it is 1 if that was the winner at one.
+// mayHaveNewOffer reports whether the sender has an offer, and an auxiliary entry that this node lacks.
+// Concurrent offers have the same count, and the receiver cannot derive the names of their other entries.
+func (m *merger) mayHaveNewOffer() bool {
+	return m.versionVector.getReservedNumber(entryFingerprintOffer) > 0 && slices.ContainsFunc(m.versionVector, func(entry Dot) bool {
+		return entry.Writer>>32 == auxiliaryWriterPrefix && !m.state.versionVector.Covers(entry)
+	})
+}
+
+// entryFingerprintOffer counts the calls of OfferFingerprints. Followed by the winner's id and the checksum of the fingerprints at one, it is 1.
 const entryFingerprintOffer = auxiliaryPrefix + "fingerprints/"
 
 // OfferFingerprints changes s so that a server with the version vector remote requests the fingerprints when it merges s.
-// It does so once for each winner, and reports whether it has.
-func (s *State) OfferFingerprints(remote VersionVector) bool {
-	name := entryFingerprintOffer + s.Winner().ID.String()
+// It does so once for each winner and set of fingerprints, and reports whether it has.
+func (s *State) OfferFingerprints(remote VersionVector, blocks FingerprintBlocks) bool {
+	checksum, isCounted := uint64(0), map[uint64]bool{}
+	blocks.Visit(func(_, fingerprint uint64) {
+		if !isCounted[fingerprint] {
+			checksum, isCounted[fingerprint] = checksum+fingerprint, true
+		}
+	})
+	name := fmt.Sprintf("%s%s/%d", entryFingerprintOffer, s.Winner().ID.String(), checksum)
 	if s.versionVector.getReservedNumber(name) > 0 {
 		return false
 	}

@@ -29,7 +29,7 @@ func (t *transaction) offerFingerprints(c *change, removal *Removal) (bool, erro
 		return false, nil
 	}
 	blocks, err := t.reader.readFingerprintBlocks(c.id, func(uint64) bool { return true })
-	if err != nil || len(blocks) == 0 || !c.state.OfferFingerprints(removal.VersionVector) {
+	if err != nil || len(blocks) == 0 || !c.state.OfferFingerprints(removal.VersionVector, blocks) {
 		return false, err
 	}
 	c.markForRefetch(removal.VersionVector)
