@@ -150,6 +150,7 @@ func (s *session) newMergeBatch() store.MergeBatch {
 		LeavesAttachments:    s.options.OnDemand && s.hasCapability(protocol.CapabilityOnDemand),
 		FromDepot:            s.peer.Role == depotRole,
 		FromHub:              s.peer.Role == "hub",
+		FromTablet:           s.peer.Role == tabletRole,
 		FromOldDevice:        s.peer.Role == tabletRole && !s.peer.Capabilities.Has(protocol.CapabilityChanges),
 		FromOldServer:        s.peer.Role != tabletRole && !s.peer.Capabilities.Has(protocol.CapabilityChanges),
 	}

@@ -41,8 +41,8 @@ func (m *Merge) getCreationAuthority(link Link) Sender {
 	switch {
 	case link.Sender != SenderHub:
 		return link.Sender
-	case link.IsHub && (!link.IsSenderDepot || m.hasSeenDecision()):
-		// A depot that contradicts this hub follows another one, and the two would overrule each other through it without end.
+	case link.IsHub && (!link.IsSenderDepot && !link.IsSenderTablet || m.hasSeenDecision()):
+		// A depot or tablet that contradicts this hub follows another one, and the two would overrule each other through it without end.
 		return SenderHub
 	case link.IsSenderHub:
 		return SenderUpstream

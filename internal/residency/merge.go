@@ -35,8 +35,8 @@ type Link struct {
 	IsEarlierRelease bool
 	// IsHub is set if the receiver is a hub.
 	IsHub bool
-	// IsSenderDepot and IsSenderHub give the sender's role, whether it is the client or the upstream.
-	IsSenderDepot, IsSenderHub bool
+	// IsSenderDepot, IsSenderHub and IsSenderTablet give the sender's role, whether it is the client or the upstream.
+	IsSenderDepot, IsSenderHub, IsSenderTablet bool
 	// IsLocalCreation is set if no upstream or hub has sent the receiver any of its state.
 	IsLocalCreation bool
 	// WasPruned is revtree.Options.WasPruned.

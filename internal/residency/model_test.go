@@ -225,7 +225,7 @@ func (f *modelFleet) mergeState(target, source *modelNode, sender Sender) error 
 	merge, err := BeginMerge(target.state, transfer, Link{
 		Sender: sender, IsOldDevice: source.isOld && source.role == roleTablet, IsHub: target.role == roleHub, IsSenderDepot: source.role == roleDepot,
 		IsOldServer: source.isOld && source.role != roleTablet, IsEarlierRelease: source.isOld, IsLocalCreation: !target.hasPulled,
-		IsSenderHub: source.role == roleHub,
+		IsSenderHub: source.role == roleHub, IsSenderTablet: source.role == roleTablet,
 	})
 	if err != nil && !target.isOld {
 		return err

@@ -143,7 +143,7 @@ func (s *scenario) mergeState(target, source string, sender Sender) error {
 		Sender: sender, IsOldDevice: strings.HasPrefix(source, "old-tablet"), WasPruned: options.WasPruned,
 		IsOldServer: strings.HasPrefix(source, "old-") && !strings.Contains(source, "tablet"),
 		IsHub:       strings.Contains(target, "hub"), IsSenderDepot: strings.Contains(source, "depot"), IsSenderHub: strings.Contains(source, "hub"),
-		IsEarlierRelease: strings.HasPrefix(source, "old-"), IsLocalCreation: !s.hasPulled[target],
+		IsEarlierRelease: strings.HasPrefix(source, "old-"), IsLocalCreation: !s.hasPulled[target], IsSenderTablet: strings.Contains(source, "tablet"),
 	})
 	if err != nil && !isOld {
 		return err
@@ -224,6 +224,7 @@ func TestOpenScenarios(t *testing.T) {
 	}{
 		{"old_deletion_after_edit", 144, "expect hub a delete-conflict: actual [a]"},
 		{"second_creation_refills_hub", 271, "expect empty-hub a conflict: actual [b conflict]"},
+		{"old_depot_pruned_branch", 52, "expect hub a,b conflict: actual [a conflict]"},
 		{"restatement_without_rank", 61, "expect hub d conflict: actual [b conflict]"},
 		{"old_server_joined_conflict", 63, "expect hub b conflict: actual [a,b conflict]"},
 		{"old_server_return_after_unrecorded_revision", 67, "expect hub a conflict: actual [b conflict]"},

@@ -175,7 +175,7 @@ func (h *Handle) beginMerge(t *transaction, c *change, transfer *revtree.Transfe
 	}
 	merge, err := residency.BeginMerge(c.state, transfer, residency.Link{
 		Sender: sender, IsOldDevice: batch.FromOldDevice, IsHub: !h.database.isDownstream(), IsSenderDepot: batch.FromDepot,
-		IsSenderHub: batch.FromHub, IsEarlierRelease: h.hasEarlierReleaseSender, IsLocalCreation: c.isLocalCreation(),
+		IsSenderHub: batch.FromHub, IsSenderTablet: batch.FromTablet, IsEarlierRelease: h.hasEarlierReleaseSender, IsLocalCreation: c.isLocalCreation(),
 		IsOldServer: batch.FromOldServer, WasPruned: t.buildPrunedLookup(c),
 	})
 	if err != nil {

@@ -307,6 +307,8 @@ type MergeBatch struct {
 	FromOldDevice, FromOldServer bool
 	// FromDepot and FromHub are residency.Link.IsSenderDepot and IsSenderHub. FromHub counts only with TierHub.
 	FromDepot, FromHub bool
+	// FromTablet is residency.Link.IsSenderTablet.
+	FromTablet bool
 	// Unobtainable lists content for which an upstream or DownloadForClient has answered ErrAbsentInFleet. It gets a missing marker.
 	Unobtainable []SoughtAttachment
 	// IsAbsenceUnconfirmed is set if one of those answers was ErrAbsenceUnconfirmed.
