@@ -6,8 +6,9 @@
 
 **Cause.** A hub follows a sender that may not read the document if that sender has seen every edit. It judged that by the version vector, which a stock device does not carry.
 
-**Fix.** For a depot, a path through the only live leaf proves the same (`Merge.extendsSoleLeaf`).
+**Attempt that failed.** The hub took a depot's path through the only live leaf as the same proof. A former crew can compute that leaf's id, and took the order back
+([bug 283](bug-283-former-crew-computes-the-move.md)), so the rule was removed. The revision is stored, and the crew that held the order keeps it.
 
-**Test.** `TestStockHandoverThroughAFormerDepotRoutes`. **Cost.** None.
+**Not tried.** The depot could ask the hub whether the device reads the order now, and attest the answer.
 
-If the order has a conflict, such a handover is stored and listed, and the resolution routes it. Leaving it pending instead would risk its content.
+**Test.** `TestStockHandoverThroughAFormerDepotRoutes` is expected to fail.

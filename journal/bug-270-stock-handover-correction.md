@@ -6,8 +6,8 @@
 
 **Cause.** A write by a credential that may no longer read the document routed nothing. Only a merge had the exception for a sender that has seen every edit.
 
-**Fix.** A replicated revision that extends the only live leaf routes the document, if that leaf does.
+**Fix.** A replicated revision that extends the only live leaf routes the document, if that leaf does and a device made the last reassignment.
 
 **Test.** `TestStockDeviceCorrectsItsHandoverUntilAnotherEdit`.
 
-**Cost.** A former holder that derives the id of that leaf can take the order back. It must know the whole content of every revision since it lost the order. The same holds for bug 257.
+**Cost.** Any former holder that computes the id of a device's handover can correct it. It must know the whole content of every revision since it lost the order.

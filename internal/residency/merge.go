@@ -136,7 +136,7 @@ func BeginMerge(state *revtree.State, transfer *revtree.Transfer, link Link) (Me
 	}
 	switch {
 	case m.keepsCurrentChannels, sender == SenderHub, sender == SenderReader, m.supersedesContent(state):
-	case sender == SenderForeignDepot && (m.relaysHoldersMove(state) || m.extendsSoleLeaf(state)):
+	case sender == SenderForeignDepot && m.relaysHoldersMove(state):
 	case sender == SenderForeignDepot && !isHub && received.Number >= max(stored.Number, 1):
 		// Two depots that are each other's clients would overrule each other without end.
 	case m.received.rank/serverIncrement <= m.stored.rank/serverIncrement, m.stored.hasSeen(&m.received), m.isConcurrentWithServer(sender):
@@ -175,16 +175,6 @@ func (m *Merge) supersedesContent(state *revtree.State) bool {
 		}
 	}
 	return transfer.VersionVector().Dominates(state.ListWriterEntries())
-}
-
-// extendsSoleLeaf is supersedesContent for a depot that has the edit from a stock device, and so without the version vector.
-// It reports whether the sender's only new live leaf descends from the only live leaf of state, which routes it.
-func (m *Merge) extendsSoleLeaf(state *revtree.State) bool {
-	if m.liveLeafCount != 1 || !state.IsRoutedByWinner() || m.addsTombstone || m.received.IsForced || m.transfer.HasDeleteConflict() {
-		return false
-	}
-	added := slices.DeleteFunc(slices.Collect(m.transfer.Leaves()), func(leaf *revtree.Leaf) bool { return state.Contains(leaf.ID) })
-	return len(added) == 1 && slices.Contains(m.transfer.GetPath(added[0].ID), m.winner)
 }
 
 // isConcurrentWithServer reports whether the sender has not seen the server's move that the stored assignment is or follows.
