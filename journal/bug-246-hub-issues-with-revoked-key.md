@@ -7,3 +7,5 @@
 **Fix.** While the peer's refusal names its current key, the hub refuses to issue, and says to get a token from the peer. A rotation was rejected: the next key may be revoked too.
 
 **Test.** `TestHubDoesNotIssueWithAKeyThatItsPeerHasRevoked`. The reproduction expects that command to succeed; it passes when the peer issues.
+
+**Left.** The tester of the fix revoked the current keys of both hubs on one. The other is then refused before it learns of its own key, and still issues tokens. That case has no test.

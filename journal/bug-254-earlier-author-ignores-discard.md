@@ -8,3 +8,5 @@
 depot returns the state would let an author's refused edit go without its export. The document is listed under `set_aside`, and a discard on the tablet ends it.
 
 **Test.** `TestEarlierAuthorFollowsADiscard` is expected to fail.
+
+The fix of bug 255 added a case: a tablet that only downloaded a refused move into a channel that its depot does not hold. It cannot tell that from a forwarded edit, so it keeps the state.

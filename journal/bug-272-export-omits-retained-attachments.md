@@ -11,3 +11,5 @@ Putting them into a document's line was rejected on paper: that line could then 
 
 **Cost.** One endpoint, and a format change for databases with on-demand nodes: such an export has the removed photos that are still retained,
 in lines that must be deleted for another tool or an earlier release.
+
+The first version skipped a retained file after any HTTP error, so a bucket outage gave an incomplete export with exit code 0. Only an absent file is skipped now: `TestOutageFailsTheExportOfRetentions`.

@@ -17,8 +17,8 @@ command prints. The restore fails with exit code 2.
 The restored node reports the attachment as missing, and asks its clients for it. `TestAcknowledgedLossRaisesTheAlarmAgain` expected the failure, and now expects this.
 A review found that this also excused a later loss in the same document. Only the references that a failed backup has recorded now count: `TestAcknowledgementCoversNoLaterLoss`.
 
-**Third fix.** One missing attachment made `export` write nothing. It now writes every document, with a stub for that attachment, names the line and exits with 6. `import` refuses only that line.
-The stubs need a parameter, since another tool would take such a listing for complete. See `TestListingWithAttachmentsOutlastsMissingContent` and `TestExportNamesOnlyAttachmentsWithoutContent`.
+**Left.** `export` fails while content is missing: a stub cannot be imported, and a line without it would remove the attachment. Stock peers do not get that document, because they would delete their copy.
+`TestListingWithAttachmentsOutlastsMissingContent` is expected to fail.
 
-**What no fix can change.** Stock peers do not get that document. CouchDB's protocol stores a revision only with its content, and one without the attachment would make a peer delete what may be the last copy.
-`TestStockReplicatorGetsADocumentWithMissingContent` is expected to fail.
+**Attempt that was undone.** In commit 1870b8e, `export` asked for stubs with a new parameter, named them and exited with 6. A server of 0.2.0 refused the parameter, which broke the manual's rollback.
+A manual depot exported a stub for a photo that its hub had again, and a lost file without a marker still failed the export.

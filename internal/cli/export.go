@@ -45,13 +45,10 @@ An export is no snapshot of a database that is being written; a backup is.`,
 			}
 			return e.exportRetentions(ctx, w)
 		})
-		if err == nil && path != "-" {
-			err = g.printResult(g.command, map[string]int{"exported": e.lineCount}, func(w io.Writer) { fmt.Fprintf(w, "Exported %d lines.\n", e.lineCount) })
+		if err != nil || path == "-" {
+			return err
 		}
-		if err == nil && e.missingCount > 0 {
-			return newExitError(exitUnavailable, "the export has every document, but lacks the content of %d attachments; import refuses those lines", e.missingCount)
-		}
-		return err
+		return g.printResult(g.command, map[string]int{"exported": e.lineCount}, func(w io.Writer) { fmt.Fprintf(w, "Exported %d lines.\n", e.lineCount) })
 	})
 	command.Flags().BoolVar(&withHistory, "history", false, "export every leaf with its revision history")
 	return command
@@ -62,13 +59,12 @@ type exporter struct {
 	database  string
 	output    *exportWriter
 	lineCount int
-	// diagnostics names each of the missingCount attachments that are exported as stubs.
-	diagnostics  io.Writer
-	missingCount int
+	// diagnostics names the retained attachments that the server has lost.
+	diagnostics io.Writer
 }
 
 func (e *exporter) exportWinners(ctx context.Context) error {
-	path := client.JoinPath(e.database, "_all_docs") + "?include_docs=true&conflicts=true&attachments=true&stub_missing=true"
+	path := client.JoinPath(e.database, "_all_docs") + "?include_docs=true&conflicts=true&attachments=true"
 	return e.copyDocuments(ctx, http.MethodGet, path, nil, "doc")
 }
 
@@ -87,7 +83,7 @@ func (e *exporter) exportLeaves(ctx context.Context) error {
 		}
 		request, err := json.Marshal(map[string]any{"docs": page.Results})
 		if err == nil {
-			err = e.copyDocuments(ctx, http.MethodPost, client.JoinPath(e.database, "_bulk_get")+"?revs=true&routing=true&attachments=true&stub_missing=true", request, "ok")
+			err = e.copyDocuments(ctx, http.MethodPost, client.JoinPath(e.database, "_bulk_get")+"?revs=true&routing=true&attachments=true", request, "ok")
 		}
 		if err != nil || len(page.Results) < pageLength {
 			return err
@@ -124,7 +120,7 @@ func (e *exporter) copyDocuments(ctx context.Context, method, path string, reque
 			}
 			if value.Kind() == '{' {
 				e.lineCount++
-				if err := errors.Join(e.reportStubs(value), e.output.add(value)); err != nil {
+				if err := e.output.add(value); err != nil {
 					return err
 				}
 			}

@@ -33,7 +33,7 @@ func (e *exporter) exportRetentions(ctx context.Context, output io.Writer) error
 			retention := dump.Retention{Key: listed.Key, Seconds: listed.Seconds}
 			if sha, id, hasContent := listed.DecodeContentKey(); hasContent {
 				retention.Data, err = e.downloadContent(ctx, fmt.Sprintf("%s?id=%s&sha256=%x&length=%d", path, url.QueryEscape(id), sha, listed.Length))
-				if remote.GetStatusCode(err) != 0 {
+				if remote.GetStatusCode(err) == http.StatusNotFound {
 					fmt.Fprintf(e.diagnostics, "document %q: a removed attachment that the server retains was not exported: %v\n", id, err)
 					continue
 				} else if err != nil {

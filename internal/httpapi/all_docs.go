@@ -91,7 +91,7 @@ func (h *listingHandler) parseListing() (*listing, error) {
 		listingHandler: h, keys: body.Keys,
 		skip: h.getIntegerParameter("skip", 0), limit: h.getIntegerParameter("limit", math.MaxInt),
 		includeDocuments: h.getBooleanParameter("include_docs", false),
-		read:             readOptions{conflicts: h.getBooleanParameter("conflicts", false), attachments: h.getBooleanParameter("attachments", false), stubsMissingContent: h.getBooleanParameter("stub_missing", false)},
+		read:             readOptions{conflicts: h.getBooleanParameter("conflicts", false), attachments: h.getBooleanParameter("attachments", false)},
 		idRange: store.IDRange{
 			Start: start, End: end,
 			ExclusiveEnd: !h.getBooleanParameter("inclusive_end", true),

@@ -17,7 +17,6 @@ type bulkGetEntry struct {
 // postBulkGet returns exactly one result per entry, in order; replicators depend on both.
 func (h *documentReader) postBulkGet() error {
 	options, latest := h.getReadOptions(), h.getBooleanParameter("latest", false)
-	options.stubsMissingContent = h.getBooleanParameter("stub_missing", false)
 	if h.getBooleanParameter("routing", false) {
 		options.routingReader = &h.access
 	}

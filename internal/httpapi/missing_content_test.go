@@ -45,21 +45,11 @@ func TestRelayCopiesADocumentWithMissingContent(t *testing.T) {
 
 // The export command reads this listing.
 func TestListingWithAttachmentsOutlastsMissingContent(t *testing.T) {
+	knownbug.ExpectFailure(t, 49, "status 503, expected 200")
 	s := startTestServer(t)
 	s.putWithoutContent(t, []byte("photo"))
-	s.expect(http.StatusCreated, "PUT", "/db/other/photo", "photo")
-	s.expect(http.StatusServiceUnavailable, "GET", "/db/_all_docs?include_docs=true&attachments=true", "")
-	s.get("/db/_all_docs?include_docs=true&attachments=true&stub_missing=true").check("rows.*.id", "order other").
-		check("rows.0.doc._attachments.photo.stub", "true").check("rows.1.doc._attachments.photo.data", "cGhvdG8=")
-	s.expect(http.StatusOK, "POST", "/db/_bulk_get?attachments=true&stub_missing=true", `{"docs":[{"id":"order"}]}`).
-		check("results.0.docs.0.ok._attachments.photo.stub", "true")
-}
-
-func TestStockReplicatorGetsADocumentWithMissingContent(t *testing.T) {
-	knownbug.ExpectFailure(t, 49, "results.*.id")
-	s := startTestServer(t)
-	s.putWithoutContent(t, []byte("photo"))
-	s.get("/db/_changes?style=all_docs").check("results.*.id", "order")
+	s.put("/db/other", `{}`)
+	s.get("/db/_all_docs?include_docs=true&attachments=true").check("rows.*.id", "order other")
 }
 
 func TestMissingContentIsReportedAndStopsNoStockReplicator(t *testing.T) {

@@ -30,8 +30,6 @@ type readOptions struct {
 	conflicts, deletedConflicts bool
 	localSequence               bool
 	attachments                 bool
-	// stubsMissingContent renders an attachment with a missing marker as a stub, instead of failing the response.
-	stubsMissingContent bool
 	// attachmentsSince lists revisions that the client holds. Their attachments stay stubs.
 	attachmentsSince []revtree.RevisionID
 	// routingReader, if not nil, adds to _revisions the routing that this caller may see.
@@ -220,11 +218,6 @@ func (r *documentRenderer) appendDocument(d *store.Document, leaf *revtree.Leaf,
 	if render.Routing != nil {
 		if render.Routing.Ancestry, err = d.ExportAncestry(leaf); err != nil {
 			return err
-		}
-	}
-	if include := render.IncludeData; include != nil && options.stubsMissingContent {
-		render.IncludeData = func(attachment revtree.Attachment) bool {
-			return include(attachment) && !r.handle.Database().HasMissingMarker(d.ID, attachment.SHA256)
 		}
 	}
 	if render.IncludeData != nil {

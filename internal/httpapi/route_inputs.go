@@ -22,7 +22,7 @@ var (
 
 	bodyInput    = routeInput{readsBody: true}
 	listingInput = routeInput{parameters: mergeParameters(rangeParameters, parameterTypes{
-		"keys": jsonType, "include_docs": booleanType, "conflicts": booleanType, "attachments": booleanType, "stub_missing": booleanType, "update_seq": booleanType,
+		"keys": jsonType, "include_docs": booleanType, "conflicts": booleanType, "attachments": booleanType, "update_seq": booleanType,
 		"startkey_docid": textType, "start_key_doc_id": newAliasType(textType, "startkey_docid"),
 		"endkey_docid": textType, "end_key_doc_id": newAliasType(textType, "endkey_docid"),
 		// A listing is always current, sorted and unreduced, which satisfies every value of these.
@@ -77,7 +77,7 @@ var couchDBInputs = map[string]routeInput{
 	"COPY /{db}/_local/{id}":         {parameters: parameterTypes{"rev": textType}},
 
 	"POST /{db}/_bulk_docs":    {parameters: parameterTypes{"new_edits": flagType, "w": integerType}},
-	"POST /{db}/_bulk_get":     {parameters: mergeParameters(leafParameters, parameterTypes{"routing": flagType, "stub_missing": flagType})},
+	"POST /{db}/_bulk_get":     {parameters: mergeParameters(leafParameters, parameterTypes{"routing": flagType})},
 	"POST /{db}/_revs_diff":    {},
 	"POST /{db}/_missing_revs": {},
 	"GET /{db}/_changes":       changesInput,

@@ -252,9 +252,6 @@ func (d *Database) isContentMissing(id string, sha [32]byte) (isMissing bool) {
 	return isMissing
 }
 
-// HasMissingMarker reports whether reading the attachment sha of id gives ErrContentMissing. The caller may hold the lock of id.
-func (d *Database) HasMissingMarker(id string, sha [32]byte) bool { return d.isContentMissing(id, sha) }
-
 // MayLackContent is false for a document without a missing marker or known damage. It does no I/O.
 func (d *Database) MayLackContent(id string) bool { return d.refetches.lost.getReportCount(id) > 0 }
 
