@@ -15,3 +15,5 @@ A reader of those channels may refer to the file in that document. A file withou
 **Left.** If the reference or the pointer is lost together with the record, as in a damaged log, the file is kept but counts as missing, unless a node that may read every channel returns the document.
 The hub then has only the sender's digest, exactly as for a device that names another crew's photo. Accepting it would make a digest a credential.
 `TestReaderReturnsADocumentThatARebuildHasLostWithItsIndexes` is expected to fail.
+
+The tester of the fix found that 4 of 16 rebuilds still deleted intact files, probably because the record of on-demand nodes was lost in the same block. That case has no test.

@@ -45,3 +45,5 @@ their id, and a node that has forgotten it cannot tell it from a real offline ed
 
 While the depot of a carried state still holds the document, only it has the fingerprints. The conflict then lasts until its next sync, or for good if it loses its disk first:
 `TestHubGetsTheFingerprintsOfAStateThatATabletHasCarried` is expected to fail.
+
+The tester of the depots' offers found that the conflict outlasts the depot's sync if a 0.3.0 tablet carried the pruned state and the order was then reassigned.

@@ -6,8 +6,7 @@
 
 **Cause.** A write by a credential that may no longer read the document routed nothing. Only a merge had the exception for a sender that has seen every edit.
 
-**Fix.** A replicated revision that extends the only live leaf routes the document, if that leaf does and a device made the last reassignment.
+**Attempts that failed.** A replicated revision that extended the only live leaf routed the document, and so let a former crew take back a dispatcher's move
+([bug 283](bug-283-former-crew-computes-the-move.md)). Limited to a device's handover, it still did so for a dispatcher with a stock client. A server does not record which credential made a move.
 
-**Test.** `TestStockDeviceCorrectsItsHandoverUntilAnotherEdit`.
-
-**Cost.** Any former holder that computes the id of a device's handover can correct it. It must know the whole content of every revision since it lost the order.
+**Test.** `TestStockDeviceCorrectsItsHandoverUntilAnotherEdit` is expected to fail.

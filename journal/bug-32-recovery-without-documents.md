@@ -23,3 +23,5 @@ and that tablet refuses their absence until a server has delivered them (`TestEm
 
 **Left.** Its listings lack them (`TestEmptyTabletRefusesListingsBehindAnIncompleteServer`): the server does not know their channels, so refusing would break each new tablet for one lost photo.
 It also denies further ids, and those that a copied server lacks.
+
+The tester of the hashes found a cost: they come only in the `Hello`, so a connected tablet answers 503 for other crews' ids until its next session, also after its server has recovered.

@@ -129,11 +129,6 @@ func (r *register) hasFirstChannelOutside(history []string) bool {
 	return len(first) > 0 && len(revtree.SubtractChannels(first, history)) == len(first)
 }
 
-// IsAssignedByDevice reports whether a device, and not a server, made the last reassignment of state.
-func IsAssignedByDevice(state *revtree.State) bool {
-	return readRegister(state.VersionVector(), state.ChannelHistory()).rank%serverIncrement != 0
-}
-
 // sharesServerMove reports whether no server's move separates r from other.
 func (r *register) sharesServerMove(other *register) bool {
 	return r.rank/serverIncrement == other.rank/serverIncrement

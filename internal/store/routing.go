@@ -29,9 +29,6 @@ func (h *Handle) beginWrite(c *change, edit *Edit) residency.Write {
 	isServer := h.database.engine.store.options.Profile != ProfileTablet && (edit.Path == nil || h.access.Tier != TierDevice)
 	author := residency.Author{IsReader: h.isReader(c), IsServer: isServer, IsHub: h.database.isHub()}
 	if len(edit.Path) > 0 {
-		// A former holder may correct its own handover. It can compute the id of a server's move, so that proves nothing.
-		author.IsReader = author.IsReader || !edit.Deleted && c.state.LiveLeafCount() == 1 && c.state.IsRoutedByWinner() &&
-			slices.Contains(edit.Path[1:], c.state.Winner().ID) && residency.IsAssignedByDevice(c.state)
 		return residency.BeginWrite(c.state, author, edit.Path[1:])
 	}
 	var ancestors []revtree.RevisionID

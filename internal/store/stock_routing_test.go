@@ -239,6 +239,7 @@ func TestMoveAndDeletionBetweenTwoCopiesRouteToTheLastHolder(t *testing.T) {
 }
 
 func TestStockDeviceCorrectsItsHandoverUntilAnotherEdit(t *testing.T) {
+	knownbug.ExpectFailure(t, 270, "Audience = [next], expected [crew]")
 	for expectedChannel, isEdited := range map[string]bool{"crew": false, "next": true} {
 		hub := newServerFixture(t, ProfileServer)
 		hub.addBranch("a", []string{"crew"}, "1-a")
@@ -284,6 +285,15 @@ func TestFormerCrewCannotCorrectAServersMove(t *testing.T) {
 	hub := newServerFixture(t, ProfileServer)
 	first, move := hub.put("a", "order", "crew"), hub.put("a", "order", "next")
 	require.NoError(t, uploadEdit(t, hub.db.WithAccess(handoverAccess), newStockEdit(t, []string{"crew"}, "3-back", move.String(), first.String()), false))
+	hub.requireCurrentChannels("a", "next")
+}
+
+func TestFormerCrewCannotCorrectAnotherClientsMove(t *testing.T) {
+	hub := newServerFixture(t, ProfileServer)
+	hub.addBranch("a", []string{"crew"}, "1-a")
+	dispatcher := hub.db.WithAccess(Access{Name: "dispatcher", Read: []string{"crew", "next"}, Write: []string{"crew", "next"}})
+	require.NoError(t, uploadEdit(t, dispatcher, newStockEdit(t, []string{"next"}, "2-move", "1-a"), false))
+	require.NoError(t, uploadEdit(t, hub.db.WithAccess(handoverAccess), newStockEdit(t, []string{"crew"}, "3-back", "2-move", "1-a"), false))
 	hub.requireCurrentChannels("a", "next")
 }
 
