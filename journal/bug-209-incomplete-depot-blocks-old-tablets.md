@@ -9,3 +9,4 @@
 **Test.** `TestNewTabletOfAnEarlierReleaseIsNotToldOfAnIncompleteServer`.
 
 **Cost.** None. Such a tablet whose first session is interrupted is no longer empty, and still waits for a complete server: the server cannot tell it from a restored one.
+`TestInterruptedNewTabletOfAnEarlierReleaseIsNotToldOfAnIncompleteServer` shows it in the handshake, and is expected to fail.

@@ -12,4 +12,5 @@
 
 **Cost.** A subscriber that requests such a document is not caught up until the server has it.
 
-**Left.** The tester of the fix showed that another device's upload of an offline edit raises the document's sequence, and so ends the withholding. That case has no test.
+**Left.** The tester of the fix showed that another device's upload of an offline edit raises the document's sequence, and so ends the withholding.
+`TestOfflineEditDoesNotReturnAnUnrecoveredDocumentToItsFormerCrew` shows it, and is expected to fail.

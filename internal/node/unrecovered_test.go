@@ -348,3 +348,70 @@ func TestOnlyUpstreamWithoutAChannelEndsNoRecovery(t *testing.T) {
 		require.ErrorIs(t, tablet.readAsClient("order"), node.ErrNotReady)
 	})
 }
+
+func TestOfflineEditDoesNotReturnAnUnrecoveredDocumentToItsFormerCrew(t *testing.T) {
+	knownbug.ExpectFailure(t, 274, "the former crew reads the unrecovered document")
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		hub := f.add("hub", node.RoleHub, node.Link{})
+		depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub"), Manual: true})
+		tablet, offlineTablet := f.addTablet("tablet", "crew", "depot"), f.addTablet("offline", "crew", "depot")
+		hub.edit("order", "crew")
+		depot.sync()
+		tablet.sync()
+		offlineTablet.sync()
+		backup := depot.backUpToDisk()
+		hub.edit("order", "other", hub.storeAttachment([]byte("pixels")))
+		depot.sync()
+		tablet.sync()
+		depot.restartFrom(backup)
+		depot.SetAttachmentsPaused(true)
+		depot.requireIncompleteSync()
+		require.NoError(t, depot.OverrideRecovery(auth.DatabaseName))
+		tablet.requireIncompleteSync()
+		require.ErrorIs(t, tablet.readAsClient("order"), store.ErrNotFound)
+
+		offlineTablet.edit("order", "crew")
+		for _, subscriber := range []*member{offlineTablet, tablet} {
+			if _, err := subscriber.Sync(t.Context(), databaseName, nil); err != nil {
+				require.ErrorIs(t, err, node.ErrIncomplete)
+			}
+		}
+		if depot.readAsClient("order") == nil {
+			t.Fatal("the depot serves the document, expected it to be unrecovered")
+		}
+		err := tablet.readAsClient("order")
+		if err == nil {
+			t.Fatalf("the former crew reads the unrecovered document, with the leaves %v", tablet.listLeaves("order"))
+		}
+		require.ErrorIs(t, err, store.ErrNotFound)
+	})
+}
+
+// A tablet of 0.3.0 or earlier waits for another server if the server's Hello has a Coverage.
+func TestInterruptedNewTabletOfAnEarlierReleaseIsNotToldOfAnIncompleteServer(t *testing.T) {
+	knownbug.ExpectFailure(t, 209, "the new tablet gets a Coverage with DocumentCount 1")
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		restoreBehindIncompleteDepot(f, node.Link{Upstreams: buildURLs("depot"), Channels: []string{"crew"}, Manual: true})
+		var framer protocol.Framer
+		// Both sessions have the same epoch, so the tablet was not restored between them.
+		for documentCount := range uint64(2) {
+			client, err := f.dial(t.Context(), buildURLs("depot")[0], databaseName, "")
+			require.NoError(t, err)
+			frame, err := framer.AppendFrame(nil, &protocol.Hello{
+				Role: string(node.RoleTablet), ReplicaID: 1, Epochs: []protocol.Epoch{{ID: 1}}, SessionNumber: uint32(documentCount) + 1,
+				Receives: true, Capabilities: protocol.CapabilityRecovery, DocumentCount: documentCount,
+			}, false)
+			require.NoError(t, err)
+			_, err = client.Write(frame)
+			require.NoError(t, err)
+			header, err := protocol.ReadHeader(client)
+			require.NoError(t, err)
+			hello, err := framer.ReadMessage(client, header)
+			require.NoError(t, errors.Join(err, client.Close()))
+			if hello.(*protocol.Hello).Coverage != nil {
+				t.Fatalf("the new tablet gets a Coverage with DocumentCount %d, expected none", documentCount)
+			}
+			waitUntilQuiescent()
+		}
+	})
+}
