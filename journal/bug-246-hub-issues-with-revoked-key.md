@@ -8,4 +8,5 @@
 
 **Test.** `TestHubDoesNotIssueWithAKeyThatItsPeerHasRevoked`. The reproduction expects that command to succeed; it passes when the peer issues.
 
-**Left.** The tester of the fix revoked the current keys of both hubs on one. The other is then refused before it learns of its own key, and still issues tokens. That case has no test.
+**Left.** The tester of the fix revoked the current keys of both hubs on one. The other is then refused before it learns of its own key, and still issues tokens.
+`TestHubDoesNotIssueAfterItsPeerHasRevokedBothSigningKeys` shows it, and is expected to fail.
