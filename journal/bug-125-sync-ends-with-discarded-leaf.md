@@ -13,4 +13,5 @@ if the version vector covers one of several received leaves.
 
 **Tests.** `TestSyncEndsWithTheLeafThatTheHubDiscardedByFingerprint`, `TestRepeatedMergeReportsTheLeafThatAFingerprintSuperseded`.
 
-**Cost.** One more connection in such a sync. A server of 0.3.0 or earlier sends no flag.
+**Cost.** One more connection in such a sync. A server of 0.3.0 or earlier sends no flag, so the bug remains there.
+`TestSyncWithAnEarlierReleaseEndsWithoutTheDiscardedLeaf` shows it with a hub whose flag is cleared, and is expected to fail.
