@@ -11,5 +11,6 @@ The offer of an absent document is remembered too.
 
 **Tests.** `TestSplitStockPushRoutesLikeOneRequest`, `TestSplitStockPushRevertsNoConcurrentReassignment`.
 Of 12,000 random histories, 440 differed between one request and several. One still does: it has two tombstones, and is listed as a delete conflict in both.
+`TestSplitStockPushWithTwoTombstonesRoutesLikeOneRequest` replays that history, and is expected to fail.
 
 **Cost.** An offer holds a few more slices. They are in memory, so after a restart or on another server the result is a listed delete conflict, as in bug 30.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/portmere/coppice/internal/revtree"
@@ -302,4 +303,47 @@ func TestFormerCrewCannotTakeAnOrderBackThroughItsDepot(t *testing.T) {
 	edit := newStockEdit(t, []string{"crew"}, "3-back", hub.getLeaves("a")[0].String(), first.String())
 	require.NoError(t, forwardStockEdit(t, depot, hub.db.WithAccess(depotAccess), buildCrewAccess("crew"), edit))
 	require.ErrorIs(t, hub.db.WithAccess(buildCrewAccess("crew")).View("a", func(*Document) error { return nil }), ErrNotFound)
+}
+
+func TestSplitStockPushWithTwoTombstonesRoutesLikeOneRequest(t *testing.T) {
+	knownbug.ExpectFailure(t, 259, "the split push routes to [other third], expected [other] as in one request")
+	crew := []string{"crew"}
+	pushes := [][]Edit{
+		{newStockEdit(t, nil, "3-r3", "2-r1", "1-r0"), newStockEdit(t, crew, "2-r2", "1-r0")},
+		{
+			newStockEdit(t, []string{"other"}, "5-r7", "4-r6", "3-r5", "2-r2", "1-r0"),
+			newStockEdit(t, crew, "5-r8", "4-r6", "3-r5", "2-r2", "1-r0"),
+			newStockEdit(t, []string{"third"}, "3-r4", "2-r2", "1-r0"),
+		},
+		{
+			newStockEdit(t, nil, "4-r10", "3-r4", "2-r2", "1-r0"),
+			newStockEdit(t, nil, "6-r9", "5-r7", "4-r6", "3-r5", "2-r2", "1-r0"),
+			newStockEdit(t, crew, "6-r11", "5-r8", "4-r6", "3-r5", "2-r2", "1-r0"),
+		},
+	}
+	routePushes := func(editsPerRequest int) (channels []string) {
+		server := newServerFixture(t, ProfileServer)
+		for _, edits := range pushes {
+			var offered []string
+			for _, edit := range edits {
+				offered = append(offered, edit.Path[0].String())
+			}
+			offerRevisions(t, server.Handle, offered...)
+			for request := range slices.Chunk(edits, editsPerRequest) {
+				results, err := server.Write(request)
+				require.NoError(t, err)
+				for _, result := range results {
+					require.NoError(t, result.Err)
+				}
+			}
+		}
+		require.NoError(t, server.View("a", func(d *Document) error {
+			channels = slices.Clone(d.State.CurrentChannels())
+			return nil
+		}))
+		return channels
+	}
+	if split, joined := routePushes(1), routePushes(3); !slices.Equal(split, joined) {
+		t.Errorf("the split push routes to %v, expected %v as in one request", split, joined)
+	}
 }
