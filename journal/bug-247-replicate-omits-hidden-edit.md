@@ -6,4 +6,6 @@
 
 **Cause.** Only a link offers hidden documents.
 
-**Why it is open.** No fix was tried, and it has no test. Offering the refused ids in an ad hoc push looks possible. `coppice discard` exports the edit, and `import` stores it on the hub.
+**Why it is open.** No fix was tried. Offering the refused ids in an ad hoc push looks possible. `coppice discard` exports the edit, and `import` stores it on the hub.
+
+**Test.** `TestAdHocPushCopiesAHiddenEditThatARestoredHubRefuses`, which is expected to fail.

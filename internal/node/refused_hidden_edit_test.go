@@ -1,0 +1,56 @@
+package node_test
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/node/adhoc"
+	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/knownbug"
+	"github.com/portmere/coppice/test/require"
+)
+
+// restoredHubKeys lacks the key of every attestation that it verifies.
+type restoredHubKeys struct{ hubKeys }
+
+func (restoredHubKeys) VerifyAttestation(string, []byte) (auth.Attestation, store.Access, error) {
+	return auth.Attestation{}, store.Access{}, auth.ErrUnauthorized
+}
+
+func TestAdHocPushCopiesAHiddenEditThatARestoredHubRefuses(t *testing.T) {
+	knownbug.ExpectFailure(t, 247, `hub holds generations [1] of "order", expected [3]`)
+	f := newFleet(t)
+	hub, tablet := f.addAttestedTablet()
+	hub.edit("order", "unassigned")
+	backup := hub.copyDisk()
+	hub.edit("order", "crew")
+	tablet.sync()
+	tablet.edit("order", "crew")
+	tablet.sync()
+	hub.edit("order", "archive")
+	tablet.sync()
+	tablet.requireHidden("order", true)
+
+	f.attestationKeys["hub"] = restoredHubKeys{}
+	hub.restartFrom(backup)
+	tablet.requireIncompleteSync()
+	tablet.requireBacklog(1, 1)
+
+	api := hub.startAuthentication()
+	headers := http.Header{"Authorization": {"Bearer " + api.issueToken("operator", auth.RoleHub)}}
+	server := httptest.NewServer(api.handler)
+	t.Cleanup(server.Close)
+	// The fleet's Transport carries no WebSocket, so the tablet restarts with the default one.
+	tablet.stop()
+	holder, err := node.Open(node.Options{Store: store.Options{Directory: "data", FS: tablet.disk}, Name: tablet.name, Role: tablet.role, Connect: f.connect})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, holder.Close()) })
+	_, err = holder.Replications().Run(t.Context(), adhoc.Request{
+		Source: adhoc.Endpoint{URL: databaseName}, Target: adhoc.Endpoint{URL: server.URL + "/" + databaseName, Headers: headers},
+	})
+	require.NoError(t, err)
+	hub.requireGenerations("order", 3)
+}
