@@ -347,3 +347,23 @@ func TestSplitStockPushWithTwoTombstonesRoutesLikeOneRequest(t *testing.T) {
 		t.Errorf("the split push routes to %v, expected %v as in one request", split, joined)
 	}
 }
+
+func TestReaderTakesNoOrderInADeleteConflictThroughADepot(t *testing.T) {
+	knownbug.ExpectFailure(t, 284, "Audience = [other], expected [crew]")
+	hub := newServerFixture(t, ProfileServer)
+	hub.addBranch("a", []string{"crew"}, "1-a")
+	hub.apply(newStockEdit(t, nil, "3-t", "2-b", "1-a"))
+	require.NoError(t, uploadEdit(t, hub.db.WithAccess(buildAccess("crew")), newStockEdit(t, []string{"crew"}, "2-edit", "1-a"), false))
+	reader := Access{Name: "reader", Read: []string{"crew", "other"}, Write: []string{"other"}}
+	edit := newStockEdit(t, []string{"other"}, "3-x", "2-b", "1-a")
+	_ = forwardStockEdit(t, newForeignDepot(t), hub.db.WithAccess(foreignDepotAccess), reader, edit) // A refusal is correct.
+	hub.requireCurrentChannels("a", "crew")
+}
+
+func TestSharedGrantOfACreatorOpensNoOrder(t *testing.T) {
+	knownbug.ExpectFailure(t, 285, "expected forbidden")
+	hub := newServerFixture(t, ProfileServer)
+	creator := Access{Name: "creator", Read: []string{"bulletins", "crew"}, Write: []string{"bulletins", "crew", "next"}}
+	require.NoError(t, uploadEdit(t, hub.db.WithAccess(creator), newStockEdit(t, []string{"next"}, "2-b", "1-a"), false))
+	requireForbiddenEdit(t, hub.db.WithAccess(buildAccess("bulletins", "third")), newStockEdit(t, []string{"third"}, "1-x"))
+}
