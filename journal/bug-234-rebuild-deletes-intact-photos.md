@@ -12,8 +12,10 @@ A reader of those channels may refer to the file in that document. A file withou
 
 **Cost.** Such a rebuild reads two more keys for each attachment. Files that were garbage at the repair stay for 30 days, unless the disk fills.
 
+**Second fix.** The tester of the first found that 4 of 16 rebuilds still deleted intact files: the settings, which record the on-demand nodes, share the last block of the records.
+A rebuild that may have lost settings or metadata now counts as a rollback, after which a server retains for 30 days in any case: `TestRebuildWithoutTheSettingsRetainsAttachments`.
+With the tester's damage, 300 of 300 photos are readable instead of 291. A fleet without on-demand nodes pays for that retention too.
+
 **Left.** If the reference or the pointer is lost together with the record, as in a damaged log, the file is kept but counts as missing, unless a node that may read every channel returns the document.
 The hub then has only the sender's digest, exactly as for a device that names another crew's photo. Accepting it would make a digest a credential.
 `TestReaderReturnsADocumentThatARebuildHasLostWithItsIndexes` is expected to fail.
-
-The tester of the fix found that 4 of 16 rebuilds still deleted intact files, probably because the record of on-demand nodes was lost in the same block. That case has no test.

@@ -31,7 +31,7 @@ func (st *settingsStore) NoteOnDemandNodes() error {
 	})
 }
 
-// rollbackTimeKey holds the Unix time at which the database last recovered from a restore or an old disk.
+// rollbackTimeKey holds the Unix time at which the database last recovered from a restore or an old disk, or was rebuilt without its latest settings.
 const rollbackTimeKey = "attachments/rollback-time"
 
 // mayHaveOnDemandNodes also holds for AttachmentRetention after a rollback, which may have undone NoteOnDemandNodes.
@@ -47,8 +47,14 @@ func (d *Database) recordRollbackTime() error {
 	if stored := d.settings.Load(); stored.HasOnDemandNodes || !stored.isRolledBack() {
 		return nil
 	}
-	d.onDemand.rollbackSeconds.Store(time.Now().Unix())
-	return d.PutMetadata(MetadataEntry{Key: rollbackTimeKey, Value: binary.AppendUvarint(nil, uint64(d.onDemand.rollbackSeconds.Load()))})
+	return d.PutMetadata(d.updateRollbackTime())
+}
+
+// updateRollbackTime sets rollbackSeconds to the current time, and returns the entry that the caller must store.
+func (d *Database) updateRollbackTime() MetadataEntry {
+	seconds := time.Now().Unix()
+	d.onDemand.rollbackSeconds.Store(seconds)
+	return MetadataEntry{Key: rollbackTimeKey, Value: binary.AppendUvarint(nil, uint64(seconds))}
 }
 
 func (d *Database) loadRollbackTime() error {

@@ -125,7 +125,7 @@ func (x *blobIndex) deleteStaleReferences(ctx context.Context) error {
 }
 
 // addMissingCandidates makes each counted file without a reference a candidate, also one that no longer exists.
-// After a repair, a server with on-demand nodes retains it instead.
+// After a repair, a server that may have on-demand nodes retains it instead.
 func (x *blobIndex) addMissingCandidates(ctx context.Context) error {
 	d := x.database
 	prefix := d.space.AppendBlobKey(nil, sectionFile, nil)
@@ -136,7 +136,7 @@ func (x *blobIndex) addMissingCandidates(ctx context.Context) error {
 		if err := errors.Join(err, ctx.Err()); err != nil || isReferenced {
 			return err
 		}
-		isRetained := x.phase.Load() < phaseFiles && d.HasOnDemandNodes() && d.retainsAttachments() && !d.blobs.IsAbsent(sha)
+		isRetained := x.phase.Load() < phaseFiles && d.retainsAttachments() && !d.blobs.IsAbsent(sha)
 		return d.commitKeys(func(batch kv.Batch) {
 			switch {
 			case x.findCandidate(sha) != nil:

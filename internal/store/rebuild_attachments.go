@@ -27,6 +27,10 @@ func isReferenceKey(key []byte) bool {
 func (l *rebuilder) retainLostReferences(d *Database) error {
 	prefix := d.space.AppendBlobKey(nil, sectionReference, nil)
 	bounds := kv.NewPrefixRange(prefix)
+	// The settings record the on-demand nodes, and the metadata an earlier rollback.
+	if d.settings.Load().Name == "" || l.mayHaveLost(d.space, layout.KindSettings) || l.mayHaveLost(d.space, layout.KindMetadata) {
+		d.addMetadata(l.batch, []MetadataEntry{d.updateRollbackTime()})
+	}
 	err := l.flush()
 	if err == nil && d.retainsAttachments() {
 		err = l.Scan(bounds, func(key, _ []byte) error {

@@ -14,7 +14,8 @@ import (
 )
 
 // rebuildWithoutOrder leaves the document "order" only on an on-demand tablet. losesIndexes also removes its pointer and its reference.
-func rebuildWithoutOrder(t *testing.T, losesIndexes bool) (hub, tablet *fixture, photo revtree.Attachment) {
+// Each of lostKinds has a single key, which is removed too.
+func rebuildWithoutOrder(t *testing.T, losesIndexes bool, lostKinds ...byte) (hub, tablet *fixture, photo revtree.Attachment) {
 	hub, tablet = openFixture(t, Options{FS: vfs.NewCrashableMem(), Directory: fixtureDirectory, Profile: ProfileServer}), newFixture(t)
 	require.NoError(t, hub.db.NoteOnDemandNodes())
 	photo = hub.putAttachments("order", "crew", "photo")[0]
@@ -26,6 +27,9 @@ func rebuildWithoutOrder(t *testing.T, losesIndexes bool) (hub, tablet *fixture,
 	lostKeys := [][]byte{space.AppendRecordKey(nil, pointer.LocalityKey, pointer.Sequence)}
 	if losesIndexes {
 		lostKeys = append(lostKeys, space.AppendKey(nil, layout.KindPointer, "order"), buildReferenceKey(space, photo.SHA256, "order"))
+	}
+	for _, kind := range lostKinds {
+		lostKeys = append(lostKeys, space.AppendPrefix(nil, kind))
 	}
 	hub.rebuildWithout(lostKeys...)
 	require.NoError(t, hub.db.MarkRecovered())
@@ -56,4 +60,14 @@ func TestReaderReturnsADocumentThatARebuildHasLostWithItsIndexes(t *testing.T) {
 	knownbug.ExpectFailure(t, 234, "IsIncomplete for a reader = true")
 	hub, tablet, _ := rebuildWithoutOrder(t, true)
 	requireEqual(t, "IsIncomplete for a reader", copyDocument(t, tablet.Handle, hub.db.WithAccess(buildAccess("crew")), "order", false).IsIncomplete, false)
+}
+
+func TestRebuildWithoutTheSettingsRetainsAttachments(t *testing.T) {
+	hub, tablet, photo := rebuildWithoutOrder(t, false, layout.KindSettings)
+	hub.requireFiles(photo)
+	requireEqual(t, "Changed for a reader", copyDocument(t, tablet.Handle, hub.db.WithAccess(buildAccess("crew")), "order", false).Changed, true)
+	hub.requireContent("order", photo, "photo")
+
+	hub, _, photo = rebuildWithoutOrder(t, true, layout.KindSettings)
+	hub.requireFiles(photo)
 }
