@@ -8,7 +8,7 @@
 
 **Fix.** A depot that reads none of the channels adopts those of its client, whose grants it has checked. A hub also records unseen revisions for a new document whose sender may have held it in another channel.
 
-A device that created an order and handed it over before its first push was refused its later edits for the same reason. The hub now adds the first channel that it reads and writes to the history.
+A device that created an order and handed it over before its first push was refused its later edits for the same reason. The hub now records it as a holder; see bug 285.
 Counting the handover itself as unseen was rejected, because every reader has that id: `TestReaderGainsNoWriteAccessToAHandedOverOrderThroughADepot`.
 
 **Tests.** `TestStockDeviceEditsAnOrderThatItCreatedAndHandedOverOffline`, `TestForeignDepotForwardsForAHolderOfAMigratedDocument`, `TestHubAcceptsACreationAfterItsStockHandover`, `TestCreationWithoutAHandoverGrantHasNoUnseenRevision`.

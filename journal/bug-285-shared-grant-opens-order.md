@@ -1,11 +1,18 @@
 # Bug 285: a shared grant of its creator opens an order to other writers
 
-**Found by** the tester of the fix of bug 261, which caused it. **Open.**
+**Found by** the tester of the fix of bug 261, which caused it.
 
 **Symptom.** A crew that shared only a bulletin channel with the creator added a conflicting revision to the order. It could not read the order.
 
 **Cause.** A hub makes a creator that has handed its order over offline a former holder, by adding the first of its channels to the history. Other crews may have that channel too.
 
-**Why the fix of bug 261 stays.** Without it the creator's next edit is refused for good, in plain use. No code was tried for this bug.
+The deletion or handover of a migrated order made the same guess, and could publish a deleted order in the shared channel.
 
-**Test.** `TestSharedGrantOfACreatorOpensNoOrder` is expected to fail.
+**Fix.** The guess no longer enters the history. A reserved version vector entry records it with the credential's name, and it counts for that name alone, while a present or former grant has the channel.
+A holder of a migrated order that reads and writes only one channel still adopts it, since that is no guess.
+
+The first version refused the creator's correction through its depot, whose transfer names no author. Further entries list the holder's channels, and a depot may relay those as unconfirmed.
+
+**Tests.** `TestSharedGrantOfACreatorOpensNoOrder`, `TestHolderWithASharedGrantOpensTheOrderToNoOtherCrew`, `TestHolderWithASharedGrantPublishesNoMigratedTombstoneInIt`.
+
+**Cost.** Two to nine version vector entries for each such holder, which an export omits. If a holder with several channels moves a migrated, deleted order to a channel that it may not write, only administrators see it.

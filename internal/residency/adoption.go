@@ -44,10 +44,7 @@ func AdoptChannels(state *revtree.State, channels []string, sharedGeneration uin
 	if len(channels) == 0 || len(s.history)+len(added) > revtree.MaxChannelHistory {
 		return false
 	}
-	if lacksAllChannels(state) {
-		state.RaiseUnseenGeneration(state.MaxGeneration())
-		state.OpenUnroutedDeletion(listTombstones(state.Leaves()))
-	}
+	openMigratedDeletion(state)
 	state.ConfirmChannels(channels)
 	if len(added) > 0 {
 		state.ExtendChannelHistory(added)
@@ -65,6 +62,31 @@ func AdoptChannels(state *revtree.State, channels []string, sharedGeneration uin
 	return state.Digest() != previousDigest
 }
 
+// AdoptHolder is AdoptChannels for a holder that may have had any of channels, which is not empty. The history stays as it is.
+func AdoptHolder(state *revtree.State, name string, channels []string, sharedGeneration uint64) bool {
+	if state.HasHolder(name, channels[0]) {
+		return false
+	}
+	s := takeSnapshot(state)
+	openMigratedDeletion(state)
+	state.RecordHolder(name, channels)
+	s.followUnseenMove(state, nil, sharedGeneration)
+	return true
+}
+
+func openMigratedDeletion(state *revtree.State) {
+	if lacksAllChannels(state) {
+		state.RaiseUnseenGeneration(state.MaxGeneration())
+		state.OpenUnroutedDeletion(listTombstones(state.Leaves()))
+	}
+}
+
+// HasOnlyAdoptedChannels reports whether state was deleted before any node saw its channels, and no server has moved it since.
+func HasOnlyAdoptedChannels(state *revtree.State) bool {
+	serverMoveCount := readRegister(state.VersionVector(), state.ChannelHistory()).rank / serverIncrement
+	return lacksAllChannels(state) || state.VersionVector().ReadUnroutedDeletion().Number > 0 && state.GetLastSeenGeneration(serverMoveCount) == 0
+}
+
 // followUnseenMove handles channels that the document had between its last seen revision and its deletion.
 // They receive the tombstone, and an edit that forks after that revision routes the document.
 func (s *snapshot) followUnseenMove(state *revtree.State, channels []string, sharedGeneration uint64) {
@@ -78,7 +100,7 @@ func (s *snapshot) followUnseenMove(state *revtree.State, channels []string, sha
 		deletion.ForkRank = seenGeneration + 1
 		state.RaiseForkRank(deletion)
 	}
-	if s.liveLeafCount == 0 {
+	if s.liveLeafCount == 0 && len(channels) > 0 {
 		recordMove(state, revtree.UnionChannels(s.currentChannels, channels), kindDeviceMove)
 	}
 }

@@ -11,6 +11,10 @@ const (
 	entryUnseenGeneration = auxiliaryPrefix + "unseen"
 	// entrySeenPrefix precedes the number of server moves before a tombstone whose parent is unseen.
 	entrySeenPrefix = auxiliaryPrefix + "seen/"
+	// entryHolderPrefix precedes the parameters of HasHolder, and entryHolderChannelPrefix that of HasHolderChannel.
+	entryHolderPrefix        = auxiliaryPrefix + "holder/"
+	entryHolderChannelPrefix = auxiliaryPrefix + "holder-channel/"
+	maxHolderChannels        = 8
 
 	// entryHasUnconfirmed is 1 if a channel has an entry under entryConfirmationPrefix.
 	entryHasUnconfirmed     = auxiliaryPrefix + "unconfirmed"
@@ -46,6 +50,28 @@ func (s *State) RaiseLastSeenGeneration(serverMoveCount, generation uint64) {
 	s.raiseReservedNumber(entrySeenPrefix+strconv.FormatUint(serverMoveCount, 10), generation)
 }
 
+// RecordHolder records that the credential name has held an unseen revision, possibly in one of channels, which is not empty.
+func (s *State) RecordHolder(name string, channels []string) {
+	s.raiseReservedNumber(formatHolderName(name, channels[0]), 1)
+	for _, channel := range channels[:min(len(channels), maxHolderChannels)] {
+		s.raiseReservedNumber(entryHolderChannelPrefix+channel, 1)
+	}
+}
+
+// HasHolderChannel reports whether channel was among the first maxHolderChannels of a RecordHolder.
+func (s *State) HasHolderChannel(channel string) bool {
+	return s.versionVector.getReservedNumber(entryHolderChannelPrefix+channel) > 0
+}
+
+// HasHolder reports whether RecordHolder was called with name, and with channel as the first one.
+func (s *State) HasHolder(name, channel string) bool {
+	return s.versionVector.getReservedNumber(formatHolderName(name, channel)) > 0
+}
+
+func formatHolderName(name, channel string) string {
+	return entryHolderPrefix + name + "\xff" + channel
+}
+
 // FindSharedGeneration returns the generation of the first of revisions that s contains, or 0.
 func (s *State) FindSharedGeneration(revisions []RevisionID) uint64 {
 	if index := slices.IndexFunc(revisions, s.Contains); index >= 0 {
@@ -66,6 +92,11 @@ func (t *Transfer) ListPaths() (paths [][]RevisionID) {
 // ListUnconfirmedChannels returns the channels that are in the history only because a credential without their grant has named them.
 func (s *State) ListUnconfirmedChannels() []string {
 	return s.versionVector.selectByConfirmation(s.channelHistory, channelUnconfirmed)
+}
+
+// ListUnconfirmedChannels is that of the sender's State.
+func (t *Transfer) ListUnconfirmedChannels() []string {
+	return t.VersionVector().selectByConfirmation(t.ChannelHistory(), channelUnconfirmed)
 }
 
 // ListConfirmedChannels returns those of channels for which the sender has called State.ConfirmChannels.

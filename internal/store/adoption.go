@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,20 +13,29 @@ import (
 
 // The channel history of a migrated document lacks the channels of its earlier revisions, so the write rules would refuse
 // their holders. A sender that shows the id of one has held it. Its channels are adopted, and its revision is judged again.
-// Any other channel that the revision names is stored as unconfirmed, and grants nothing.
+// Any other channel that the revision names is stored as unconfirmed, and grants nothing. So is each channel that a
+// depot relays, because the depot's client may be a mere reader, which has those ids too.
 
-// withUnconfirmedChannels returns a Handle that may add channels without their write grant, as unconfirmed ones.
-func (h *Handle) withUnconfirmedChannels() *Handle {
+// A holderProof is what adoptChannels has established about the sender of one refused document.
+type holderProof struct {
+	// channels count as members of the history, for this sender only.
+	channels []string
+	// unconfirmedChannels enter the history as such, whatever the sender's grants.
+	unconfirmedChannels []string
+}
+
+// withHolderProofs returns a Handle that applies proofs, by document id. It may add channels without their write grant, as unconfirmed ones.
+func (h *Handle) withHolderProofs(proofs map[string]*holderProof) *Handle {
 	lenient := *h
-	lenient.addsUnconfirmedChannels = true
+	lenient.holderProofs = proofs
 	return &lenient
 }
 
-// adoptChannels adds to the history of id those of channels that h reads and writes, if one of paths proves that h has held
-// the document. It reports whether it does.
-func (h *Handle) adoptChannels(id string, channels []string, paths [][]revtree.RevisionID, point *durabilityPoint) (isHolder bool, err error) {
+// adoptChannels records that h has held id in channels, if one of paths proves that. isRelayed is set if the grants of h are
+// not the author's. proof is nil if the refusal of paths stands.
+func (h *Handle) adoptChannels(id string, channels []string, paths [][]revtree.RevisionID, isRelayed bool, point *durabilityPoint) (proof *holderProof, err error) {
 	if validateChannels(channels) != nil {
-		return false, nil
+		return nil, nil
 	}
 	err = h.database.update([]string{id}, point, func(t *transaction) error {
 		c := t.byID[id]
@@ -35,34 +45,89 @@ func (h *Handle) adoptChannels(id string, channels []string, paths [][]revtree.R
 		if err := t.load(c); err != nil || c.loadError != nil {
 			return err
 		}
-		var sharedGeneration uint64
-		isHolder = slices.ContainsFunc(paths, func(path []revtree.RevisionID) bool {
-			sharedGeneration = t.findSharedGeneration(c, path)
-			return residency.SharesUnseenRevision(c.state, sharedGeneration)
-		})
-		// A reader has the ids from this node, so they prove nothing. A depot that queries has checked that for its client.
-		if !isHolder || !h.answersDepotQuery && h.read.MeetsHistory(c.encodeConfirmedHistory()) && c.state.VersionVector().ReadUnroutedDeletion().Number == 0 {
+		granted := h.selectHolderChannels(channels)
+		sharedGeneration := t.findUnseenGeneration(c, paths, h.mayHaveSentRevision(c, granted, isRelayed))
+		// A reader has the ids from this node, so they prove nothing.
+		isReader := h.read.MeetsHistory(c.encodeConfirmedHistory())
+		switch {
+		case sharedGeneration == 0:
+		case isRelayed && !residency.HasOnlyAdoptedChannels(c.state):
+			proof = &holderProof{}
+			if !isReader {
+				proof = &holderProof{channels: granted, unconfirmedChannels: channels}
+			}
 			return c.pruned.readError
+		case isReader && !isRelayed:
+		case len(granted) > 0:
+			t.noteOwnEdit(c, revtree.Result{Changed: residency.AdoptChannels(c.state, granted, sharedGeneration)})
+		case slices.ContainsFunc(paths, func(path []revtree.RevisionID) bool { return !c.state.Contains(path[0]) }):
+			t.noteOwnEdit(c, revtree.Result{Changed: h.recordHolder(c, sharedGeneration)})
 		}
-		addsRevision := slices.ContainsFunc(paths, func(path []revtree.RevisionID) bool { return !c.state.Contains(path[0]) })
-		granted := h.selectHolderChannels(channels, addsRevision)
-		t.noteOwnEdit(c, revtree.Result{Changed: residency.AdoptChannels(c.state, granted, sharedGeneration)})
-		return nil
+		held, err := h.listHeldChannels(c)
+		if sharedGeneration > 0 || len(held) > 0 {
+			proof = &holderProof{channels: held}
+		}
+		return cmp.Or(err, c.pruned.readError)
 	})
-	return isHolder, err
+	return proof, err
 }
 
-// selectHolderChannels is selectOwnChannels. A deletion or a handover names none of those, so with addsRevision it falls back on the first grant.
-// A depot that reads none of channels forwards for a roaming holder, whose grants it has checked.
-func (h *Handle) selectHolderChannels(channels []string, addsRevision bool) []string {
+// findUnseenGeneration returns the generation of an unseen revision that one of paths has forked from, or 0.
+// With acceptsSeenFork, a fork from any other revision counts as one from the first generation.
+func (t *transaction) findUnseenGeneration(c *change, paths [][]revtree.RevisionID, acceptsSeenFork bool) (unseenGeneration uint64) {
+	for _, path := range paths {
+		if generation := t.findSharedGeneration(c, path); residency.SharesUnseenRevision(c.state, generation) {
+			return generation
+		} else if generation > 0 && acceptsSeenFork {
+			unseenGeneration = 1
+		}
+	}
+	return unseenGeneration
+}
+
+// mayHaveSentRevision reports whether c may have a revision from a holder with the grants of h, whose channels it has not adopted.
+// That holder's next revision, which names channels, forks from a seen one.
+func (h *Handle) mayHaveSentRevision(c *change, channels []string, isRelayed bool) bool {
+	return c.state.GetUnseenGeneration() > 0 && (len(h.selectOwnChannels(c.state.ListUnconfirmedChannels())) > 0 ||
+		slices.ContainsFunc(channels, c.state.HasHolderChannel) || isRelayed && slices.ContainsFunc(h.access.Read, c.state.HasHolderChannel))
+}
+
+// selectHolderChannels is selectOwnChannels, except that a depot that reads none of channels forwards for a roaming holder, whose grants it has checked.
+func (h *Handle) selectHolderChannels(channels []string) []string {
 	own := h.selectOwnChannels(channels)
 	if len(own) == 0 && h.isDepot() && h.access.WriteAll {
 		return channels
-	} else if len(own) > 0 || !addsRevision {
-		return own
 	}
-	own = h.selectOwnChannels(h.access.Write)
-	return own[:min(len(own), 1)]
+	return own
+}
+
+// recordHolder serves a deletion or a handover, which names no channel of its sender. A sender with one grant has received the document under it.
+// Otherwise the channel is a guess, which other crews may share, so it counts for the name of h alone.
+// sharedGeneration is 0 for a creator. The result reports whether c has changed.
+func (h *Handle) recordHolder(c *change, sharedGeneration uint64) bool {
+	own := h.selectOwnChannels(sortChannels(h.access.Write))
+	if len(own) == 1 && sharedGeneration > 0 {
+		return residency.AdoptChannels(c.state, own, sharedGeneration)
+	}
+	return len(own) > 0 && residency.AdoptHolder(c.state, h.access.Name, own, sharedGeneration)
+}
+
+// listHeldChannels returns the present or former grants of h that recordHolder has recorded in c.
+func (h *Handle) listHeldChannels(c *change) (held []string, err error) {
+	if c.state.GetUnseenGeneration() == 0 {
+		return nil, nil
+	}
+	held = slices.Clone(h.access.Write)
+	if h.listFormerAccess != nil {
+		former, err := h.listFormerAccess()
+		if err != nil {
+			return nil, err
+		}
+		for _, access := range former {
+			held = append(held, access.Write...)
+		}
+	}
+	return slices.DeleteFunc(held, func(channel string) bool { return !c.state.HasHolder(h.access.Name, channel) }), nil
 }
 
 // selectOwnChannels returns the valid ones of channels that h reads and writes.
@@ -82,37 +147,39 @@ func (h *Handle) mayOmitFormerChannels(c *change, leaf *revtree.Leaf) bool {
 		(h.access.WriteAll || len(h.selectOwnChannels(revtree.SubtractChannels(sortChannels(h.access.Write), leaf.Channels))) > 0)
 }
 
-// adoptCreatorChannel requires mayOmitFormerChannels. It makes a creator that has handed the document over before its first push a former holder.
-func (h *Handle) adoptCreatorChannel(c *change, leaf *revtree.Leaf) {
+// recordCreator requires mayOmitFormerChannels. It makes a creator that has handed the document over before its first push a former holder.
+func (h *Handle) recordCreator(c *change, leaf *revtree.Leaf) {
 	if !h.access.WriteAll && len(h.selectOwnChannels(leaf.Channels)) == 0 {
-		residency.AdoptChannels(c.state, h.selectHolderChannels(nil, true), 0)
+		h.recordHolder(c, 0)
 	}
 }
 
-// adoptRefusedEdits returns the indexes of the refused edits that adoptChannels accepts, in the order of orderEdits.
-func (h *Handle) adoptRefusedEdits(edits []Edit, results []WriteResult, point *durabilityPoint) (indexes []int, err error) {
+// adoptRefusedEdits returns the indexes of the refused edits that adoptChannels accepts, in the order of orderEdits, and their proofs.
+func (h *Handle) adoptRefusedEdits(edits []Edit, results []WriteResult, point *durabilityPoint) (indexes []int, proofs map[string]*holderProof, err error) {
 	if !slices.ContainsFunc(results, func(result WriteResult) bool { return result.Err != nil }) {
-		return nil, nil
+		return nil, nil, nil
 	}
+	proofs = map[string]*holderProof{}
 	for _, index := range orderEdits(edits) {
 		edit := &edits[index]
 		if len(edit.Path) == 0 || !errors.Is(results[index].Err, ErrForbidden) {
 			continue
 		}
-		isHolder, err := h.adoptChannels(edit.ID, edit.Channels, [][]revtree.RevisionID{edit.Path}, point)
+		proof, err := h.adoptChannels(edit.ID, edit.Channels, [][]revtree.RevisionID{edit.Path}, false, point)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		if isHolder {
-			indexes = append(indexes, index)
+		if proof != nil {
+			indexes, proofs[edit.ID] = append(indexes, index), proof
 		}
 	}
-	return indexes, nil
+	return indexes, proofs, nil
 }
 
 // adoptRefusedTransfers merges again the refused transfers that adoptChannels accepts.
 func (h *Handle) adoptRefusedTransfers(batch MergeBatch, results []MergeResult) error {
 	var indexes []int
+	proofs := map[string]*holderProof{}
 	for index, incoming := range batch.Documents {
 		if !errors.Is(results[index].Err, ErrForbidden) || incoming.Removal != nil || h.awaitsVerification(incoming.ID) {
 			continue
@@ -121,18 +188,20 @@ func (h *Handle) adoptRefusedTransfers(batch MergeBatch, results []MergeResult) 
 		if err != nil {
 			continue // The refusal stands.
 		}
-		isHolder, err := h.adoptChannels(incoming.ID, transfer.ChannelHistory(), transfer.ListPaths(), new(durabilityPoint))
+		channels := revtree.SubtractChannels(transfer.ChannelHistory(), transfer.ListUnconfirmedChannels())
+		proof, err := h.adoptChannels(incoming.ID, channels, transfer.ListPaths(), batch.FromDepot && h.access.WriteAll || h.isDepot(), new(durabilityPoint))
 		if err != nil {
 			return err
 		}
-		if isHolder {
-			indexes = append(indexes, index)
+		if proof != nil {
+			proof.unconfirmedChannels = slices.Concat(proof.unconfirmedChannels, transfer.ListUnconfirmedChannels())
+			indexes, proofs[incoming.ID] = append(indexes, index), proof
 		}
 	}
 	if len(indexes) == 0 {
 		return nil
 	}
-	_, err := h.withUnconfirmedChannels().mergeAgain(batch, indexes, results)
+	_, err := h.withHolderProofs(proofs).mergeAgain(batch, indexes, results)
 	return err
 }
 
@@ -167,13 +236,33 @@ func (h *Handle) checkConfirmations(c *change, transfer *revtree.Transfer) error
 	return nil
 }
 
+// checkRelayedChannels refuses a new channel from a sender with WriteAll that reads only unconfirmed channels of c.
+func (h *Handle) checkRelayedChannels(c *change, transfer *revtree.Transfer) error {
+	unconfirmed := c.state.ListUnconfirmedChannels()
+	if len(unconfirmed) == 0 || !h.access.WriteAll || h.holderProofs[c.id] != nil {
+		return nil
+	}
+	if unconfirmed = revtree.SubtractChannels(unconfirmed, transfer.ListConfirmedChannels(unconfirmed)); len(h.selectOwnChannels(unconfirmed)) == 0 {
+		return nil
+	}
+	history := channelHistory{c.id, true, c.encodeConfirmedHistory()}
+	if h.findAttestations != nil {
+		attested := h.extendHistory(history, h.findAttestations(c.id)).channels.GetHistory()
+		history.channels = layout.EncodeChannelList(revtree.UnionChannels(history.channels.GetHistory(), revtree.SubtractChannels(attested, unconfirmed)), nil)
+	}
+	return h.checkWriteRules(history, revtree.SubtractChannels(transfer.ChannelHistory(), c.getHistory()))
+}
+
 // buildGrantCheck returns whether h may add a channel to c as a confirmed one.
 func (h *Handle) buildGrantCheck(c *change) func(channel string) bool {
-	if !h.addsUnconfirmedChannels {
+	proof := h.holderProofs[c.id]
+	if proof == nil {
 		return func(string) bool { return true }
 	}
 	known := layout.NewChannelSet(h.findAttestedHistory(c).channels.GetHistory(), false)
-	return func(channel string) bool { return h.write.Contains([]byte(channel)) || known.Contains([]byte(channel)) }
+	return func(channel string) bool {
+		return !slices.Contains(proof.unconfirmedChannels, channel) && (h.write.Contains([]byte(channel)) || known.Contains([]byte(channel)))
+	}
 }
 
 // A channelWithholder is a residency.Write or a residency.Merge.

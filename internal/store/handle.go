@@ -18,12 +18,10 @@ type Handle struct {
 	read, write layout.ChannelSet
 	// readsHidden is set by WithHidden, and omitsChannels by retryWithFormerGrants.
 	readsHidden, omitsChannels bool
-	// addsUnconfirmedChannels is set by withUnconfirmedChannels.
-	addsUnconfirmedChannels bool
+	// holderProofs is set by withHolderProofs.
+	holderProofs map[string]*holderProof
 	// appliesPendingRevision is set by applyPendingRevision, and hasFetchedHistory by withFetchedHistory.
 	appliesPendingRevision, hasFetchedHistory bool
-	// answersDepotQuery is set by AnswerHistoryQuery.
-	answersDepotQuery bool
 	// hasEarlierReleaseSender is set by WithEarlierReleaseSender.
 	hasEarlierReleaseSender bool
 	// withholdsUnrecovered is set by WithoutUnrecovered.
@@ -93,6 +91,9 @@ func (h *Handle) checkWriteRules(history channelHistory, channels []string) erro
 		channels = slices.DeleteFunc(slices.Clone(channels), func(channel string) bool { return known.Contains([]byte(channel)) })
 	}
 	isForeign := history.exists && (!h.read.MeetsHistory(history.channels) || !h.write.MeetsHistory(history.channels))
+	if proof := h.holderProofs[history.id]; proof != nil && len(h.selectOwnChannels(proof.channels)) > 0 {
+		isForeign = false
+	}
 	if isForeign && (!h.access.WriteAll || len(channels) > 0) {
 		return fmt.Errorf("%w: document %q is outside the granted channels", ErrForbidden, history.id)
 	}
@@ -130,13 +131,17 @@ func (h *Handle) checkWrite(c *change) error { return h.checkChannels(c, nil) }
 
 // checkAddedChannels also requires a new document to have a channel.
 func (h *Handle) checkAddedChannels(c *change, channels []string) error {
-	if len(channels) == 0 && !h.access.WriteAll && len(c.getHistory()) == 0 && len(h.findAttestedHistory(c).channels) == 0 {
-		return fmt.Errorf("%w: new document %q needs a granted channel", ErrForbidden, c.id)
+	if len(channels) == 0 && !h.access.WriteAll && h.holderProofs[c.id] == nil && len(c.getHistory()) == 0 {
+		attested := h.findAttestedHistory(c)
+		if len(attested.channels) == 0 {
+			return fmt.Errorf("%w: new document %q needs a granted channel", ErrForbidden, c.id)
+		}
+		return h.checkWriteRules(attested, nil)
 	}
 	if err := h.checkConfirmedHistory(c); err != nil {
 		return err
 	}
-	if isGranted := h.buildGrantCheck(c); h.addsUnconfirmedChannels {
+	if isGranted := h.buildGrantCheck(c); h.holderProofs[c.id] != nil {
 		channels = slices.DeleteFunc(slices.Clone(channels), func(channel string) bool { return !isGranted(channel) })
 	}
 	return h.checkChannels(c, channels)

@@ -19,8 +19,12 @@ type HistoryQuery struct {
 	ID string `json:"id"`
 	// Path is that of the revision. One of its ids must be known to the upstream, which proves that a holder has sent it.
 	Path []revtree.RevisionID `json:"path"`
-	// Channels are those of the revision, and SenderChannels those that the sender may have held it under.
-	Channels       []string `json:"channels"`
+	// Channels are those of the revision.
+	Channels []string `json:"channels"`
+	// Sender names the credential that has sent the revision. It reads SenderRead, and both reads and writes SenderChannels.
+	// All are empty if the depot knows it as a reader of the document.
+	Sender         string   `json:"sender"`
+	SenderRead     []string `json:"sender_read"`
 	SenderChannels []string `json:"sender_channels"`
 	// Grants lists the channels of the sender's present and former grants.
 	Grants []string `json:"grants"`
@@ -33,23 +37,20 @@ type HistoryFetcher func(HistoryQuery) (history []string, err error)
 // unless h may forward the revision. The channels of a migrated document's holder are adopted first.
 func (h *Handle) AnswerHistoryQuery(query HistoryQuery) (history []string, err error) {
 	var point durabilityPoint
-	if own := h.selectHolderChannels(sortChannels(query.SenderChannels), false); len(own) > 0 && len(query.Path) > 0 {
-		adopter := *h
-		adopter.answersDepotQuery = h.isDepot()
-		if _, err := adopter.adoptChannels(query.ID, own, [][]revtree.RevisionID{query.Path}, &point); err != nil {
-			return nil, err
-		}
+	forwarder, held, err := h.adoptQuerySender(&query, &point)
+	if err != nil {
+		return nil, err
 	}
 	err = h.database.update([]string{query.ID}, &point, func(t *transaction) error {
 		c := t.byID[query.ID]
-		if !c.previous.IsHeld() || h.checkChannels(c, query.Channels) != nil {
+		if !c.previous.IsHeld() || forwarder == nil && h.checkChannels(c, query.Channels) != nil {
 			return nil
 		}
 		if err := t.load(c); err != nil || c.loadError != nil {
 			return cmp.Or(err, c.loadError)
 		}
 		if t.findSharedGeneration(c, query.Path) > 0 {
-			confirmed := c.encodeConfirmedHistory().GetHistory()
+			confirmed := revtree.UnionChannels(c.encodeConfirmedHistory().GetHistory(), sortChannels(held))
 			history = revtree.SubtractChannels(confirmed, revtree.SubtractChannels(confirmed, sortChannels(slices.Concat(query.Channels, query.Grants))))
 		}
 		return c.pruned.readError
@@ -58,6 +59,27 @@ func (h *Handle) AnswerHistoryQuery(query HistoryQuery) (history []string, err e
 		return nil, err
 	}
 	return history, nil
+}
+
+// adoptQuerySender is adoptChannels for the client of the depot h. held are the channels that count for that client alone.
+// forwarder is not nil if the revision will also prove a holder when h forwards it.
+func (h *Handle) adoptQuerySender(query *HistoryQuery, point *durabilityPoint) (forwarder *holderProof, held []string, err error) {
+	access := Access{Name: query.Sender, Read: query.SenderRead, Write: query.SenderChannels}
+	if !h.access.WriteAll {
+		access.Write = h.selectOwnChannels(access.Write)
+	}
+	if !h.isDepot() || len(access.Write) == 0 || len(query.Path) == 0 {
+		return nil, nil, nil
+	}
+	paths := [][]revtree.RevisionID{query.Path}
+	sender, err := h.database.WithAccess(access).adoptChannels(query.ID, sortChannels(query.Channels), paths, false, point)
+	if err != nil || sender == nil || len(sender.channels) == 0 {
+		return nil, nil, err
+	}
+	if h.access.WriteAll {
+		forwarder, err = h.adoptChannels(query.ID, nil, paths, true, point)
+	}
+	return forwarder, sender.channels, err
 }
 
 // PendingRevisionSignals receives a value after a pending revision is stored or loaded.
@@ -89,7 +111,7 @@ func (h *Handle) withFetchedHistory(pending *pendingRevision, fetch HistoryFetch
 	edit, isRelated, isReader, isFromUpstream := &pending.Edit, true, false, false
 	err := h.database.read(func(r *reader) error {
 		header, err := r.readHeader(edit.ID)
-		isReader, isFromUpstream = header.Exists() && h.read.MeetsHistory(header.Channels), header.Flags&layout.FlagLocalCreation == 0
+		isReader, isFromUpstream = h.access.ReadAll || header.IsVisible() && h.read.MeetsHistory(header.Channels), header.Flags&layout.FlagLocalCreation == 0
 		return err
 	})
 	if err == nil {
@@ -105,7 +127,7 @@ func (h *Handle) withFetchedHistory(pending *pendingRevision, fetch HistoryFetch
 	}
 	query := HistoryQuery{ID: edit.ID, Path: edit.Path, Channels: edit.Channels}
 	if !isReader {
-		query.SenderChannels = h.selectHolderChannels(edit.Channels, true)
+		query.Sender, query.SenderRead, query.SenderChannels = h.access.Name, h.access.Read, h.selectOwnChannels(h.access.Read)
 	}
 	for _, access := range append([]Access{pending.Access}, pending.FormerAccess...) {
 		query.Grants = slices.Concat(query.Grants, access.Read, access.Write)

@@ -82,7 +82,7 @@ func (h *Handle) applyRoutedEdit(t *transaction, c *change, edit *Edit, startSeq
 	h.withholdUnconfirmedChannels(c, &write, nil)
 	if leaf := c.state.Leaf(revision); leaf != nil && edit.Path != nil && h.mayOmitFormerChannels(c, leaf) {
 		residency.RecordUnseenRevisions(c.state, leaf, sharedGeneration)
-		h.adoptCreatorChannel(c, leaf)
+		h.recordCreator(c, leaf)
 	}
 	c.isFromClient = c.isFromClient || edit.Path != nil
 	return revision, nil
@@ -155,7 +155,7 @@ func (h *Handle) checkForwardedState(t *transaction, c *change, transfer *revtre
 
 // beginMerge returns an error that wraps ErrForbidden if transfer cannot be routed yet.
 func (h *Handle) beginMerge(t *transaction, c *change, transfer *revtree.Transfer, batch *MergeBatch) (residency.Merge, error) {
-	if err := cmp.Or(h.checkForwardedState(t, c, transfer, batch), h.checkConfirmations(c, transfer)); err != nil {
+	if err := cmp.Or(h.checkForwardedState(t, c, transfer, batch), h.checkConfirmations(c, transfer), h.checkRelayedChannels(c, transfer)); err != nil {
 		return residency.Merge{}, err
 	}
 	sender := residency.SenderForeignDevice

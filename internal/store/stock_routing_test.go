@@ -349,7 +349,6 @@ func TestSplitStockPushWithTwoTombstonesRoutesLikeOneRequest(t *testing.T) {
 }
 
 func TestReaderTakesNoOrderInADeleteConflictThroughADepot(t *testing.T) {
-	knownbug.ExpectFailure(t, 284, "Audience = [other], expected [crew]")
 	hub := newServerFixture(t, ProfileServer)
 	hub.addBranch("a", []string{"crew"}, "1-a")
 	hub.apply(newStockEdit(t, nil, "3-t", "2-b", "1-a"))
@@ -361,7 +360,6 @@ func TestReaderTakesNoOrderInADeleteConflictThroughADepot(t *testing.T) {
 }
 
 func TestSharedGrantOfACreatorOpensNoOrder(t *testing.T) {
-	knownbug.ExpectFailure(t, 285, "expected forbidden")
 	hub := newServerFixture(t, ProfileServer)
 	creator := Access{Name: "creator", Read: []string{"bulletins", "crew"}, Write: []string{"bulletins", "crew", "next"}}
 	require.NoError(t, uploadEdit(t, hub.db.WithAccess(creator), newStockEdit(t, []string{"next"}, "2-b", "1-a"), false))

@@ -36,9 +36,9 @@ func (h *Handle) applyEdits(edits []Edit, startSequence uint64, point *durabilit
 	if err := h.applyEditsInOrder(edits, orderEdits(edits), results, startSequence, point); err != nil {
 		return nil, err
 	}
-	adopted, err := h.adoptRefusedEdits(edits, results, point)
+	adopted, proofs, err := h.adoptRefusedEdits(edits, results, point)
 	if err == nil && len(adopted) > 0 {
-		err = h.withUnconfirmedChannels().applyEditsInOrder(edits, adopted, results, h.database.feed.appliedSequence.Load(), point)
+		err = h.withHolderProofs(proofs).applyEditsInOrder(edits, adopted, results, h.database.feed.appliedSequence.Load(), point)
 	}
 	return results, err
 }
