@@ -113,8 +113,22 @@ func (i *Inspection) ListFlushedLogs() (names []string) {
 	return names
 }
 
+// findFormat1OptionsNumber returns 0 unless the directory has a manifest but no watermark. Each open of Pebble durably
+// creates a log and then an OPTIONS file, and the store commits to that log at once.
+func (i *Inspection) findFormat1OptionsNumber() uint64 {
+	if i.manifest == nil || slices.Contains(i.names, WatermarkName) {
+		return 0
+	}
+	return slices.Max(append(optionsFiles.listNumbers(i.names), 0))
+}
+
 func (i *Inspection) inspectLogs() error {
 	numbers := i.listLiveLogNumbers()
+	if optionsNumber := i.findFormat1OptionsNumber(); len(numbers) == 0 && optionsNumber > 0 {
+		number := max(i.manifest.minLogNumber, optionsNumber-1)
+		i.addProblem(logFiles.formatName(number), nil, "is missing")
+		i.logs = append(i.logs, liveLog{number: number, lossEnd: math.MaxInt64})
+	}
 	for index, number := range numbers {
 		scan, err := i.directory.scanLog(number, func([]byte, int64) {})
 		if err != nil {
@@ -159,6 +173,9 @@ func (i *Inspection) inspectLog(number uint64, scan *logScan, isNewest bool) {
 			log.lossEnd = math.MaxInt64
 		}
 		i.addProblem(name, correct, "is missing or unreadable from offset %d, but %d bytes were durable", end, durableLength)
+	} else if scan.end == 0 && !scan.hasTrailer && number < i.findFormat1OptionsNumber() {
+		log.lossEnd = math.MaxInt64
+		i.addProblem(name, nil, "has no record, although each start commits one")
 	}
 	i.logs = append(i.logs, log)
 }

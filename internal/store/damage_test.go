@@ -16,6 +16,7 @@ import (
 	"github.com/portmere/coppice/internal/integrity"
 	"github.com/portmere/coppice/internal/store/kv"
 	"github.com/portmere/coppice/internal/store/layout"
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -236,18 +237,31 @@ func TestLostTailAfterPowerLoss(t *testing.T) {
 	requireEqual(t, "start of the new epoch", epochs[len(epochs)-1].FirstSequence, f.db.DurableSequence())
 }
 
-// TestDamageInFormatVersion1 removes the evidence that format 1 does not have.
-func TestDamageInFormatVersion1(t *testing.T) {
+// buildFormatVersion1Scenario removes the evidence that format 1 does not have.
+func buildFormatVersion1Scenario(t *testing.T) *damageScenario {
 	scenario := buildDamageScenarios(t)["clean shutdown"]
 	for _, path := range append(scenario.image.listPaths("MIRROR-"), scenario.findNewestPath(integrity.WatermarkName)) {
 		delete(scenario.image, path)
 	}
+	return scenario
+}
+
+func TestTruncatedLogOfFormatVersion1RaisesTheAlarm(t *testing.T) {
+	knownbug.ExpectFailure(t, 286, "the alarm is raised")
+	scenario := buildFormatVersion1Scenario(t)
+	f := openFixture(t, scenario.applyFault(t, truncateAt(0.5), scenario.findNewestPath(".log")))
+	requireEqual(t, "the alarm is raised", f.store.Damage() != nil, true)
+}
+
+func TestDamageInFormatVersion1(t *testing.T) {
+	scenario := buildFormatVersion1Scenario(t)
 	for index, test := range []struct {
 		pattern   string
 		fault     fileFault
 		lostCount int
 	}{
 		{".log", flipBitAt(0.99), 0}, {".log", overwriteAt(0.31), 1}, {".log", overwriteAt(0.99), 1}, {"marker.manifest", removeFile, 0}, {"OPTIONS-", truncateAt(0), 0},
+		{".log", truncateAt(0), imageRoundSize}, {".log", removeFile, imageRoundSize},
 		{"/MANIFEST-", flipBitAt(0.3), 0}, {"/MANIFEST-", flipBitAt(1), 0}, {"/MANIFEST-", truncateAt(1), 0}, {"/MANIFEST-", removeFile, 0},
 	} {
 		t.Run(fmt.Sprint(index), func(t *testing.T) {
