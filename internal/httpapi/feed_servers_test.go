@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 
@@ -80,6 +81,19 @@ func TestFeedEndsBetweenAServerAndOneSeededFromItsBackup(t *testing.T) {
 		requireFeedEnds(t, []*testServer{original, seeded}, 4)
 		requireFeedEnds(t, []*testServer{seeded, original}, 4)
 	}
+}
+
+func TestFeedEndsBetweenAServerAndACopyOfItsDirectory(t *testing.T) {
+	t.Parallel()
+	original, directory := startTestServer(t), t.TempDir()
+	original.put("/db/shared", "{}")
+	original.stop()
+	require.NoError(t, os.CopyFS(directory, os.DirFS(original.directory)))
+	servers := []*testServer{openTestServer(t, original.directory, Options{}), openTestServer(t, directory, Options{})}
+	for _, s := range servers {
+		s.putMany(25, 0)
+	}
+	requireFeedEnds(t, servers, 3)
 }
 
 func TestChangesOfGrantsDoNotAccumulateTokens(t *testing.T) {

@@ -22,7 +22,7 @@ import (
 //
 // Behind a load balancer, one reader follows the feeds of several servers. So a token is followed by those
 // that the request had from other servers, each after a dot, and every server resumes from its own. It then
-// also ends with "-<issuer>", because a server that was seeded from a backup issues tokens of the original's epochs.
+// also ends with "-<issuer>", because a server that was seeded from a backup or a copy issues tokens of the original's epochs.
 
 const maxForeignTokens = 63
 
@@ -61,9 +61,9 @@ func (c *sequenceCodec) formatSuffix(highWatermark uint64) string {
 	return suffix + "-" + c.formatIssuer() + c.foreignTokens
 }
 
-// formatIssuer names the incarnation of the database. A collision can repeat changes, but skips none.
+// formatIssuer names the current epoch, the only id that no copy of the directory shares. A collision can repeat changes, but skips none.
 func (c *sequenceCodec) formatIssuer() string {
-	return strconv.FormatUint(c.database.IncarnationID()&math.MaxUint32, 36)
+	return strconv.FormatUint(c.database.CurrentEpoch().ID&math.MaxUint32, 36)
 }
 
 func (c *sequenceCodec) formatToken(sequence, highWatermark uint64) string {
