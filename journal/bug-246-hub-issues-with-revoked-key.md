@@ -8,5 +8,5 @@
 
 **Test.** `TestHubDoesNotIssueWithAKeyThatItsPeerHasRevoked`. The reproduction expects that command to succeed; it passes when the peer issues.
 
-**Left.** The tester of the fix revoked the current keys of both hubs on one. The other is then refused before it learns of its own key, and still issues tokens.
-`TestHubDoesNotIssueAfterItsPeerHasRevokedBothSigningKeys` shows it, and is expected to fail.
+**Second fix.** The tester of the fix revoked the current keys of both hubs on one. The other was then refused before it learned of its own key, and still issued tokens.
+The refusal of a hub's revoked token now also names up to four revoked keys, those of that hub first (`TestHubDoesNotIssueAfterItsPeerHasRevokedBothSigningKeys`). A peer of 0.3.0 or earlier names none.

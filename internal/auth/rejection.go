@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/portmere/coppice/internal/remote"
@@ -75,7 +76,32 @@ func IsAlternativeOf(candidate, token string) bool {
 	return isOtherValid && isValid && other.Subject == parsed.Subject && other.EnrolledAt == parsed.EnrolledAt && other.keyID != parsed.keyID
 }
 
-// NamesCurrentKeyAsRevoked reports whether reason quotes a server that refused a token because this hub's signing key was revoked.
+// maxDescribedKeyCount keeps the result of describeRevokedKeys within the part of a refusal that a hub retains.
+const maxDescribedKeyCount = 4
+
+// describeRevokedKeys continues the refusal of a hub's token with the newest revoked keys, because that hub can
+// no longer receive their records. It returns "" for any other role.
+func (a *Authenticator) describeRevokedKeys(token *claims) string {
+	if token.Role != RoleHub {
+		return ""
+	}
+	// A hub's node name, which is the issuer of its keys, need not be the name of its credential.
+	var ownClauses, otherClauses []string
+	for _, id := range a.replica.listKeyIDs() {
+		clause := "; key " + id + " " + revokedReason
+		switch key, _ := a.replica.getKey(id); {
+		case !key.Revoked || !key.RetiredAt.IsZero() || id == token.keyID:
+		case key.Issuer == token.Subject:
+			ownClauses = append(ownClauses, clause)
+		default:
+			otherClauses = append(otherClauses, clause)
+		}
+	}
+	clauses := slices.Concat(otherClauses, ownClauses)
+	return strings.Join(clauses[max(0, len(clauses)-maxDescribedKeyCount):], "")
+}
+
+// NamesCurrentKeyAsRevoked reports whether reason quotes a server whose refusal of a token names this hub's signing key as revoked.
 func (a *Authenticator) NamesCurrentKeyAsRevoked(reason string) bool {
 	signer := a.attestationSigner.Load()
 	return signer != nil && strings.Contains(reason, strings.TrimPrefix(signer.recordID, keyPrefix)+" "+revokedReason)

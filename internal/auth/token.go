@@ -127,9 +127,9 @@ func (a *Authenticator) checkClaims(token *claims) error {
 	case !ok:
 		return errKeyUnknown
 	case key.Revoked:
-		return fmt.Errorf("%w: signing key %s %s", ErrUnauthorized, token.keyID, revokedReason)
+		return fmt.Errorf("%w: signing key %s %s%s", ErrUnauthorized, token.keyID, revokedReason, a.describeRevokedKeys(token))
 	case a.replica.isRevoked(token.Subject, token.EnrolledAt):
-		return fmt.Errorf("%w: credential %q %s", ErrUnauthorized, token.Subject, revokedReason)
+		return fmt.Errorf("%w: credential %q %s%s", ErrUnauthorized, token.Subject, revokedReason, a.describeRevokedKeys(token))
 	case !now.Before(token.ExpiresAt.Time), !key.RetiredAt.IsZero() && now.Sub(key.RetiredAt) > MaxLifetime:
 		return fmt.Errorf("%w: it was valid until %s, and the server's clock reads %s",
 			ErrExpired, token.ExpiresAt.UTC().Format(time.RFC3339), now.UTC().Format(time.RFC3339))

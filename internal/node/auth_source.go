@@ -53,7 +53,7 @@ func (n *Node) AuthStatus() *AuthStatus {
 	return status
 }
 
-// CheckSigningKey fails if a peer has revoked this hub's signing key. The revocation cannot arrive, because that key signed the hub's own token.
+// CheckSigningKey fails if a peer has revoked this hub's signing key. The revocation cannot arrive while that peer refuses the hub's own token.
 func (n *Node) CheckSigningKey() error {
 	if authenticator := n.authenticator.Load(); authenticator != nil && authenticator.NamesCurrentKeyAsRevoked(n.GetVerdict(authDatabase).Reason) {
 		return fmt.Errorf("%w: a peer has revoked this hub's signing key; issue this hub a new token on that peer, and install it first", ErrNotReady)

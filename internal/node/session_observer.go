@@ -235,7 +235,7 @@ func (o *sessionObserver) describeFailure(err error) readiness.Failed {
 	case isResponse && o.isPeerMissingKey(response):
 		failure.Reason = "a peer lacks the key of this node's credential"
 	case isResponse && (response.Kind == "unauthorized" || response.Kind == "forbidden"):
-		failure.Cause, failure.Reason = readiness.CauseDenied, fmt.Sprintf("a server rejects this node's credential: %.200s", response.Reason)
+		failure.Cause, failure.Reason = readiness.CauseDenied, fmt.Sprintf("a server rejects this node's credential: %.400s", response.Reason)
 	case isResponse && response.Kind == "service_unavailable":
 		failure.Cause, failure.Reason = readiness.CauseUnavailable, "a server cannot authenticate this node yet"
 	case replicate.IsNotReady(err):

@@ -9,7 +9,6 @@ import (
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/test/bubbletest"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -35,7 +34,6 @@ func TestHubDoesNotIssueWithAKeyThatItsPeerHasRevoked(t *testing.T) {
 }
 
 func TestHubDoesNotIssueAfterItsPeerHasRevokedBothSigningKeys(t *testing.T) {
-	knownbug.ExpectFailure(t, 246, "the hub issued a token with its revoked key")
 	runFleetTest(t, func(t *testing.T, f *fleet) {
 		parseKeyID := func(token string) string {
 			credential, _ := auth.ParseServerCredential(auth.FormatServerCredential(token))
