@@ -12,5 +12,6 @@
 
 **Cost.** A subscriber that requests such a document is not caught up until the server has it.
 
-**Left.** The tester of the fix showed that another device's upload of an offline edit raises the document's sequence, and so ends the withholding.
-`TestOfflineEditDoesNotReturnAnUnrecoveredDocumentToItsFormerCrew` shows it, and is expected to fail.
+**Second fix.** The tester of the fix showed that another device's upload of an offline edit raised the document's sequence, and so ended the withholding.
+It now lasts as long as the 503, whatever the sequence (`TestOfflineEditDoesNotReturnAnUnrecoveredDocumentToItsFormerCrew`). Until then the
+server's subscribers do not get each other's edits of that document, and afterwards their retry takes up to a minute.

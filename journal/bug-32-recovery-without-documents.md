@@ -22,6 +22,8 @@ feed. A new node whose reachable upstreams lack a channel waits for the others.
 and that tablet refuses their absence until a server has delivered them (`TestEmptyTabletDeniesNoDocumentBehindAnIncompleteServer`).
 
 **Left.** Its listings lack them (`TestEmptyTabletRefusesListingsBehindAnIncompleteServer`): the server does not know their channels, so refusing would break each new tablet for one lost photo.
-It also denies further ids, and those that a copied server lacks.
 
-The tester of the hashes found a cost: they come only in the `Hello`, so a connected tablet answers 503 for other crews' ids until its next session, also after its server has recovered.
+**Third fix.** The tester of the hashes found that they come only in the `Hello`, so a connected tablet answered 503 for other crews' ids until its next session.
+While it refuses any, such a tablet now pulls in a second session, after 10 s at first and every two minutes at last (`TestConnectedTabletLearnsThatItsServerHasRecovered`). Ending the sessions on
+the server was rejected, since that would interrupt every tablet for the few that started empty. A server that is a copy, or lacks over 1,024 documents, sends one hash that stands for
+every id (`TestEmptyTabletDeniesNoDocumentThatItsServerCannotList`), so the tablet then answers 503 for each absent id.

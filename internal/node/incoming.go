@@ -96,7 +96,8 @@ func (n *Node) StartSync(ctx context.Context, conn net.Conn, handle *store.Handl
 		options.Coverage = (*protocol.Coverage)(n.GetVerdict(name).Coverage)
 	}
 	unrecoveredSources, _ := handle.Database().UnrecoveredSources()
-	options.MayLackDocuments = unrecoveredSources != nil || n.GetVerdict(name).Documents == readiness.ServeHeld
+	options.MayLackAnyDocument = n.GetVerdict(name).Documents == readiness.ServeHeld
+	options.MayLackDocuments = unrecoveredSources != nil || options.MayLackAnyDocument
 	options.OnHello, options.OnAcknowledgement, options.OnProgress = s.handleHello, s.handleAcknowledgement, s.handleProgress
 	options.OnSubscribe, options.StartNotices, options.OnUnconfirmedRemovals = s.handleSubscribe, s.startNotices, s.handleUnconfirmedRemovals
 	n.addReplicas(&options)

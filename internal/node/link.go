@@ -168,6 +168,7 @@ func (l *link) startSessions() {
 			l.sessions.Go(func() { l.runPulls(source) })
 			if l.node.options.Role == RoleTablet && !group.isPeer {
 				l.sessions.Go(func() { l.runEditWakeups(group) })
+				l.sessions.Go(func() { l.runUpstreamRecoveryPulls(group) })
 			}
 		}
 		l.sessions.Go(func() { l.runRenewals(l.connections) })

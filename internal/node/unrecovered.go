@@ -6,13 +6,20 @@ import (
 	"slices"
 	"time"
 
-	"github.com/portmere/coppice/internal/protocol"
+	"github.com/zeebo/xxh3"
+
+	"github.com/portmere/coppice/internal/backoff"
+	"github.com/portmere/coppice/internal/notify"
+	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
 )
 
 // unrecoveredPullDelay separates the pulls from a peer that has not yet supplied every document of a recovery.
 const unrecoveredPullDelay = 10 * time.Second
+
+// maxUpstreamRecoveryPullDelay bounds how long a connected tablet refuses a document after its server has recovered it.
+const maxUpstreamRecoveryPullDelay = 2 * time.Minute
 
 // recordUnrecovered lets a recovery end although pull, which has its initial changes, has deferred documents: those
 // stay refused until their source supplies them. hasEveryChannel tells that the server would offer each of them.
@@ -55,18 +62,54 @@ func (o *sessionObserver) recordUnrecovered(pull *replicate.Direction, hasEveryC
 func (o *sessionObserver) recordUpstreamUnrecovered(pull *replicate.Direction, hasEveryChannel bool) error {
 	database, announced := o.link.database, o.session.unrecoveredHashes
 	stored := database.GetUpstreamUnrecovered()
-	isWholeList := o.session.delivery.Coverage == nil || len(announced) > 0 && len(announced) < protocol.MaxUnrecoveredHashes
 	switch {
 	case len(announced) > 0 && o.link.gate.verdict.Load().RefusesAbsence:
+		defer o.link.node.gates.announceChange()
 		return database.SetUpstreamUnrecovered(slices.Concat(stored, announced))
-	case len(stored) > 0 && isWholeList && hasEveryChannel && pull.DeferredCount == 0:
+	case len(stored) == 0 || !hasEveryChannel:
+	case o.session.delivery.Coverage == nil || len(announced) > 0 && !slices.Contains(announced, store.AnyIDHash):
+		deferred, isWholeList := pull.ListAllDeferred()
+		if !isWholeList {
+			return nil
+		}
+		lacking := slices.Clone(announced)
+		for _, entry := range deferred {
+			lacking = append(lacking, xxh3.HashString(entry.ID))
+		}
 		// After an error, as on a full disk, the documents stay refused until the next progress.
-		_ = database.SetUpstreamUnrecovered(slices.DeleteFunc(slices.Clone(announced), func(hash uint64) bool {
+		_ = database.SetUpstreamUnrecovered(slices.DeleteFunc(lacking, func(hash uint64) bool {
 			_, isStored := slices.BinarySearch(stored, hash)
-			return !isStored
+			return !isStored && stored[len(stored)-1] != store.AnyIDHash
 		}))
 	}
 	return nil
+}
+
+// runUpstreamRecoveryPulls pulls from the connected server of group while the tablet refuses documents that an upstream
+// has lacked. Only the Hello of a new session tells that the server has recovered those of other channels.
+func (l *link) runUpstreamRecoveryPulls(group *serverGroup) {
+	delays := backoff.Backoff{Min: unrecoveredPullDelay, Max: maxUpstreamRecoveryPullDelay}
+	for delay := time.Duration(0); l.lifetime.Err() == nil; {
+		if changed := l.node.WatchReadiness(); len(l.database.GetUpstreamUnrecovered()) == 0 {
+			delay = 0
+			select {
+			case <-changed:
+			case <-l.lifetime.Done():
+			}
+			continue
+		}
+		if delay = delays.Double(delay); !notify.Sleep(l.lifetime, delay) {
+			return
+		}
+		l.mutex.Lock()
+		index := slices.IndexFunc(group.urls, func(serverURL string) bool {
+			return group.connected && group.progress.Pull.Settled && remote.RedactURL(serverURL) == group.server
+		})
+		l.mutex.Unlock()
+		if index >= 0 {
+			l.pullOnce(group, group.urls[index])
+		}
+	}
 }
 
 // scheduleUnrecoveredPull returns nil unless source is a peer from which documents are awaited. Only a pull of

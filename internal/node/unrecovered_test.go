@@ -292,6 +292,46 @@ func TestEmptyTabletDeniesNoDocumentBehindAnIncompleteServer(t *testing.T) {
 	})
 }
 
+// checkConnectedTabletFollowsRecovery starts a tablet behind a depot that lacks documentCount documents of another channel.
+func checkConnectedTabletFollowsRecovery(t *testing.T, documentCount int, expectedForAbsentID error) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		hub := f.add("hub", node.RoleHub, node.Link{})
+		depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub"), Manual: true})
+		hub.edit("order", "crew")
+		depot.sync()
+		backup := depot.backUpToDisk()
+		for index := range documentCount {
+			hub.edit(fmt.Sprint("other-", index), "other", hub.storeAttachment([]byte("pixels")))
+		}
+		depot.restartFrom(backup)
+		depot.SetAttachmentsPaused(true)
+		depot.requireIncompleteSync()
+		require.NoError(t, depot.OverrideRecovery(auth.DatabaseName))
+		tablet := f.add("tablet", node.RoleTablet, node.Link{Upstreams: buildURLs("depot"), Channels: []string{"crew"}})
+		time.Sleep(10 * time.Minute)
+		require.NoError(t, tablet.readAsClient("order"))
+		for index := range documentCount {
+			require.ErrorIs(t, tablet.readAsClient(fmt.Sprint("other-", index)), node.ErrNotReady)
+		}
+		require.ErrorIs(t, tablet.readAsClient("absent"), expectedForAbsentID)
+		depot.SetAttachmentsPaused(false)
+		depot.sync()
+		time.Sleep(3 * time.Minute)
+		require.ErrorIs(t, tablet.readAsClient("other-0"), store.ErrNotFound)
+		if status := tablet.getStatus(); !status.CaughtUp {
+			t.Errorf("status %+v, expected caught_up to be true", status)
+		}
+	})
+}
+
+func TestConnectedTabletLearnsThatItsServerHasRecovered(t *testing.T) {
+	checkConnectedTabletFollowsRecovery(t, 1, store.ErrNotFound)
+}
+
+func TestEmptyTabletDeniesNoDocumentThatItsServerCannotList(t *testing.T) {
+	checkConnectedTabletFollowsRecovery(t, protocol.MaxUnrecoveredHashes+1, node.ErrNotReady)
+}
+
 func TestEmptyTabletRefusesListingsBehindAnIncompleteServer(t *testing.T) {
 	knownbug.ExpectFailure(t, 32, "expected node is not ready")
 	bubbletest.Run(t, func(t *testing.T) {
@@ -350,7 +390,6 @@ func TestOnlyUpstreamWithoutAChannelEndsNoRecovery(t *testing.T) {
 }
 
 func TestOfflineEditDoesNotReturnAnUnrecoveredDocumentToItsFormerCrew(t *testing.T) {
-	knownbug.ExpectFailure(t, 274, "the former crew reads the unrecovered document")
 	runFleetTest(t, func(t *testing.T, f *fleet) {
 		hub := f.add("hub", node.RoleHub, node.Link{})
 		depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub"), Manual: true})

@@ -65,7 +65,7 @@ type Hello struct {
 	// Coverage is sent by a server whose database is incomplete.
 	Coverage *Coverage
 	// UnrecoveredHashes, from a server with a Coverage under CapabilityUnrecoveredHashes, has the XXH3 hashes of the ids
-	// that its recovery has ended without. A list of MaxUnrecoveredHashes may be truncated.
+	// that its recovery has ended without. The single hash 2^64-1 stands for every id.
 	UnrecoveredHashes []uint64
 }
 

@@ -154,8 +154,10 @@ func (s *session) answerHello(ctx context.Context, proposal *protocol.Proposal) 
 	if local.Coverage == nil && s.options.MayLackDocuments && s.hasCapability(protocol.CapabilityRecovery) && !isNewTablet {
 		local.Coverage = &protocol.Coverage{}
 		if peer.Role == tabletRole && s.hasCapability(protocol.CapabilityUnrecoveredHashes) {
-			hashes := s.database.ListUnrecoveredHashes()
-			local.UnrecoveredHashes = hashes[:min(len(hashes), protocol.MaxUnrecoveredHashes)]
+			local.UnrecoveredHashes = s.database.ListUnrecoveredHashes()
+			if s.options.MayLackAnyDocument || len(local.UnrecoveredHashes) > protocol.MaxUnrecoveredHashes {
+				local.UnrecoveredHashes = []uint64{store.AnyIDHash}
+			}
 		}
 	}
 	var err error

@@ -23,6 +23,8 @@ type Options struct {
 	Coverage *protocol.Coverage
 	// MayLackDocuments tells that a server knows that it may lack documents, so that it ends no recovery.
 	MayLackDocuments bool
+	// MayLackAnyDocument tells in addition that it cannot list them.
+	MayLackAnyDocument bool
 	// Uncompressed saves processor time on a connection inside one process.
 	Uncompressed bool
 

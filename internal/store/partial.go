@@ -56,8 +56,9 @@ func (h *Handle) isUnrecovered(id string, sequence uint64) bool {
 }
 
 func (h *Handle) isUnrecoveredUpstream(id string) bool {
-	_, isFound := slices.BinarySearch(h.database.GetUpstreamUnrecovered(), xxh3.HashString(id))
-	return isFound
+	hashes := h.database.GetUpstreamUnrecovered()
+	_, isFound := slices.BinarySearch(hashes, xxh3.HashString(id))
+	return isFound || len(hashes) > 0 && hashes[len(hashes)-1] == AnyIDHash
 }
 
 // checkCurrent decides on the state of id that was stored at sequence, which is 0 if there is none.

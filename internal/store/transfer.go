@@ -121,7 +121,7 @@ func (h *Handle) ReadTransfers(requests []TransferRequest, scope []string, visit
 			if err != nil {
 				return err
 			}
-			if transfer.Data != nil && h.isWithheldAsUnrecovered(requests[index].ID, transfer.Sequence) {
+			if transfer.Data != nil && h.isWithheldAsUnrecovered(requests[index].ID) {
 				transfer = Transfer{Err: errUnrecovered}
 			} else if transfer.Data != nil {
 				if err := source.withholding.checkState(requests[index].ID, transfer.Sequence); err != nil {

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -109,17 +110,19 @@ func (st *settingsStore) RetainUnrecovered(source int, deferredIDs []string) err
 var errUnrecovered = errors.New("the server has lost a later state of the document, and has not recovered it yet")
 
 // WithoutUnrecovered returns a Handle that sends an error in place of the old state of an unrecovered document.
-// That state could return the document to a subscriber that has dropped a later one.
+// That state, also after a merge with an offline edit, could return the document to a subscriber that has dropped a later one.
 func (h *Handle) WithoutUnrecovered() *Handle {
 	restricted := *h
 	restricted.withholdsUnrecovered = true
 	return &restricted
 }
 
-func (h *Handle) isWithheldAsUnrecovered(id string, sequence uint64) bool {
-	set := h.database.settings.Load().Unrecovered
-	return h.withholdsUnrecovered && set.contains(id) && sequence <= set.Sequence
+func (h *Handle) isWithheldAsUnrecovered(id string) bool {
+	return h.withholdsUnrecovered && h.database.settings.Load().Unrecovered.contains(id)
 }
+
+// AnyIDHash, in the argument of SetUpstreamUnrecovered, stands for every id.
+const AnyIDHash uint64 = math.MaxUint64
 
 // ListUnrecoveredHashes returns the sorted hashes of the ids that are awaited from any source.
 func (st *settingsStore) ListUnrecoveredHashes() (hashes []uint64) {
