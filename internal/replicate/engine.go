@@ -65,6 +65,7 @@ type Engine struct {
 	scheduler                                 *scheduler.Scheduler
 	scanLimiter                               scanLimiter
 	hints                                     hintRegistry
+	checkpointWriters                         checkpointWriters
 	deltaEncoders                             sync.Pool
 	largeFrames, arrivingFrames               *semaphore.Weighted
 	largeStagedTransfers, heldStagedTransfers *semaphore.Weighted
@@ -98,6 +99,7 @@ func NewEngine(tuning Tuning) *Engine {
 	e := &Engine{
 		tuning:               tuning,
 		hints:                hintRegistry{byDatabase: make(map[string]*sourceList)},
+		checkpointWriters:    checkpointWriters{byKey: make(map[checkpointWriterKey][]*checkpointWriter)},
 		scheduler:            scheduler.New(max(scheduler.MinSlotCount, runtime.GOMAXPROCS(0)-1), tuning.CountIdleProcessors),
 		largeFrames:          semaphore.NewWeighted(largeFrameBudget),
 		arrivingFrames:       semaphore.NewWeighted(arrivingFrameBudget),

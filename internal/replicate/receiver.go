@@ -97,6 +97,7 @@ func (r *receiver) release() {
 		r.engine.releaseReceiveLock(r.getReceiveLockKey())
 	}
 	_ = r.finishWork() // The session has ended for another reason.
+	r.engine.checkpointWriters.removeWriter(r.checkpoint.writer)
 	r.fetches.closeUploads()
 	r.acknowledger.replicaLoss.stop()
 	if stop := r.retries.stopLostAttachmentWake; stop != nil {
@@ -121,6 +122,9 @@ func (r *receiver) waitForReceiveLock(ctx context.Context) (err error) {
 }
 
 func (r *receiver) subscribe(ctx context.Context) error {
+	if err := r.checkpoint.registerWriter(ctx); err != nil {
+		return err
+	}
 	r.expireCheckpoints()
 	push, err := r.checkpoint.load()
 	if err != nil {

@@ -11,6 +11,8 @@ type checkpointer struct {
 	*session
 	// checkpoint is nil until load has run.
 	*checkpoint
+	// writer is nil on a client.
+	writer  *checkpointWriter
 	cursors []store.Cursor
 	// hint is nil unless the pull started from one that is not verified yet.
 	hint *unverifiedHint
@@ -127,6 +129,9 @@ func (c *checkpointer) isLoaded() bool { return c.checkpoint != nil }
 
 // save also updates the stored list of sources.
 func (c *checkpointer) save(isFinal bool) error {
+	if err := c.writer.beginWrite(); err != nil {
+		return err
+	}
 	c.recordSources()
 	return c.saveCheckpoint(c.checkpoint, isFinal)
 }
