@@ -40,10 +40,12 @@ With real processes and two hubs, 6 of 6 orders had the false conflict before, a
 The entry's name now includes a checksum of the fingerprints, and a server asks for them whenever a state with an offer has an auxiliary entry that it lacks.
 Test: `TestEachDepotUploadsItsFingerprintsForOneRemoval`. Cost: an entry for each depot, and one more round trip for a later reassignment of such a document.
 
+**A carrier of 0.3.0.** The tester of the depots' offers found that the conflict outlasted the depot's sync if a 0.3.0 tablet carried the pruned state and the order was then reassigned.
+The hub looked for a gap only if the sender could send fingerprints. It now flags the gap for every sender. Test: `TestDepotUploadsTheFingerprintsOfAStateThatAnEarlierReleaseHasCarried`.
+Cost: the same lookup and upload as for a current sender.
+
 **Left.** After 16,384 later edits the fingerprint is gone: `TestIdenticalEditIsRecognizedAfterAnyNumberOfEdits` is expected to fail. No bounded record can do better. The two copies share only
 their id, and a node that has forgotten it cannot tell it from a real offline edit, which it must keep. The same holds for the ids that a tablet has evicted. Those that only nodes of 0.3.0 or earlier have pruned reach no hub.
 
 While the depot of a carried state still holds the document, only it has the fingerprints. The conflict then lasts until its next sync, or for good if it loses its disk first:
 `TestHubGetsTheFingerprintsOfAStateThatATabletHasCarried` is expected to fail.
-
-The tester of the depots' offers found that the conflict outlasts the depot's sync if a 0.3.0 tablet carried the pruned state and the order was then reassigned.

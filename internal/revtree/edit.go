@@ -42,6 +42,8 @@ type Options struct {
 	RequiresFingerprints bool
 	// ToleratesGaps limits that refusal to a gap that may contain a local leaf.
 	ToleratesGaps bool
+	// DetectsPathGap, with WasPruned, sets Result.HasPathGap also for a sender that cannot send fingerprints.
+	DetectsPathGap bool
 	// DefersFingerprints replaces that refusal with Result.NeedsFingerprints.
 	DefersFingerprints bool
 	// OnPrune, if set, receives the generation and fingerprint of each superseded
@@ -73,7 +75,7 @@ type Result struct {
 	WriterReused bool
 	// HasInvalidCounter is set if the merge stored a counter with a wrong checksum. The store raises an alarm.
 	HasInvalidCounter bool
-	// HasPathGap is set, under Options.RequiresFingerprints, if the path of an added leaf starts above ids that this node had never seen.
+	// HasPathGap is set, under Options.RequiresFingerprints or DetectsPathGap, if the path of an added leaf starts above ids that this node had never seen.
 	HasPathGap bool
 	// NeedsFingerprints is set if Options.DefersFingerprints has prevented ErrFingerprintsOmitted.
 	NeedsFingerprints bool

@@ -85,10 +85,13 @@ func (m *merger) listUnsharedCandidates() []*branch {
 
 // checkFingerprints sets Result.HasPathGap, and returns ErrFingerprintsOmitted if the sender may have fingerprints that this node needs.
 func (m *merger) checkFingerprints() error {
-	if !m.options.RequiresFingerprints || m.options.WasPruned == nil {
+	if m.options.WasPruned == nil {
 		return nil
 	}
-	m.result.HasPathGap = m.hasPathGap()
+	m.result.HasPathGap = (m.options.RequiresFingerprints || m.options.DetectsPathGap) && m.hasPathGap()
+	if !m.options.RequiresFingerprints {
+		return nil
+	}
 	hasNewOffer := !m.options.ToleratesGaps && m.mayHaveNewOffer()
 	m.result.NeedsFingerprints = m.senderFingerprints == nil && (m.result.HasPathGap || hasNewOffer)
 	if m.result.NeedsFingerprints && !m.options.DefersFingerprints {

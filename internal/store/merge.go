@@ -114,6 +114,7 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 	// A node with edits of its own pushes its leaves, and the sender then consults the fingerprints itself.
 	options.ToleratesGaps = !t.database.isHub() && (batch.FromUpstream || batch.FromHub || t.database.engine.store.options.Profile == ProfileTablet)
 	options.RequiresFingerprints = batch.RequiresFingerprints && (!options.ToleratesGaps || batch.FromUpstream && c.isPulledOnly())
+	options.DetectsPathGap = t.database.isHub()
 	options.DefersFingerprints = !batch.FromHub && !batch.FromDepot && len(incoming.Transfer) > maxRepeatedTransferBytes
 	// A node that only forwards the document leaves this to its upstream: it would drop its dot with
 	// the state, and add another at the sender's next push.
