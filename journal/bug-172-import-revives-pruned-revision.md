@@ -25,4 +25,6 @@ Its syncs also failed for good, because its version vector has writers that the 
 Cost: that document travels twice, with its fingerprints. A conflict with the device's own offline edit requests nothing.
 
 **Left.** An export of 0.3.0 or earlier has no ancestry, and a user's import applies none, so nothing can tell its pruned revision from a new branch:
-`TestImportWithoutAncestrySupersedesAPrunedRevision` is expected to fail. A depot has the fingerprints only if it held a pruned revision too, so a reader behind a new depot keeps its copy.
+`TestImportWithoutAncestrySupersedesAPrunedRevision` is expected to fail. A depot has the fingerprints only if it held a pruned revision too, so a reader behind a new depot keeps its copy:
+`TestPartialImportSupersedesTheCopyOfAReaderBehindANewDepot` and `TestImportByAUserSupersedesTheCopyOfAReaderBehindANewDepot` are expected to fail.
+A reader that syncs with the hub is not affected by a user's import, because the hub refuses a user's pruned line and has the fingerprints of what it prunes later: `TestImportByAUserSupersedesTheCopyOfADeviceThatOnlyPulls`.

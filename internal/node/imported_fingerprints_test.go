@@ -9,30 +9,51 @@ import (
 	"github.com/portmere/coppice/test/require"
 )
 
+type importScenario struct {
+	hasAncestry bool
+	// isImportedByUser imports with a restricted credential, whose ancestry the hub does not apply.
+	// The hub refuses it a pruned path, so the path is pruned after the import.
+	isImportedByUser bool
+	// hasNewDepot links the reader to a depot that has only pulled the imported state.
+	hasNewDepot bool
+}
+
 // syncReaderAfterImport lets a tablet that may only read pull generation 1, and then sync with a hub that has
 // imported one of the document's two leaves, of generation 31.
-func syncReaderAfterImport(t *testing.T, hasAncestry bool) {
+func syncReaderAfterImport(t *testing.T, scenario importScenario) {
 	runResumeTest(t, func(f *resumeFixture) {
+		upstream, importer, laterEditCount := "second", store.FullAccess, 0
+		if scenario.hasNewDepot {
+			upstream = "depot"
+		}
+		if scenario.isImportedByUser {
+			importer, laterEditCount = store.Access{Name: "user", Read: crewChannels, Write: crewChannels}, 28
+		}
 		f.grants["reader"] = store.Access{Name: "reader", Read: crewChannels}
-		reader := f.add("reader", node.RoleTablet, node.Link{Upstreams: buildURLs("hub", "second"), Channels: crewChannels, Token: "reader", Manual: true})
+		reader := f.add("reader", node.RoleTablet, node.Link{Upstreams: buildURLs("hub", upstream), Channels: crewChannels, Token: "reader", Manual: true})
 		require.NoError(f.t, f.hub.getDatabase().SetRevsLimit(10))
 		f.hub.edit("order", "crew")
 		reader.sync()
-		f.hub.editRepeatedly("order", "crew", 30)
+		f.hub.editRepeatedly("order", "crew", 30-laterEditCount)
 		f.hub.addTombstones("order", 1)
 		second := f.add("second", node.RoleHub, node.Link{})
 		require.NoError(f.t, f.hub.getHandle().ViewMany([]string{"first", "order"}, func(_ int, d *store.Document) (err error) {
 			leaf := d.State.Winner()
 			edit := store.Edit{ID: d.ID, Path: d.BuildPath(leaf.ID), Body: leaf.Body, Channels: leaf.Channels}
-			if hasAncestry {
+			if scenario.hasAncestry {
 				edit.Routing = d.State.ExportRouting(leaf, func(string) bool { return true })
 				edit.Routing.Ancestry, err = d.ExportAncestry(leaf)
 				require.NoError(f.t, err)
 			}
-			results, err := second.getHandle().Write([]store.Edit{edit})
+			results, err := second.getDatabase().WithAccess(importer).Write([]store.Edit{edit})
 			require.NoError(f.t, err)
 			return results[0].Err
 		}))
+		second.editRepeatedly("order", "crew", laterEditCount)
+		if scenario.hasNewDepot {
+			f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("second"), Channels: crewChannels})
+			waitUntilQuiescent()
+		}
 		f.hub.stop()
 		_, err := reader.Sync(f.t.Context(), databaseName, nil)
 		reader.requireGenerations("order", 31)
@@ -41,11 +62,25 @@ func syncReaderAfterImport(t *testing.T, hasAncestry bool) {
 }
 
 func TestPartialImportSupersedesTheCopyOfADeviceThatOnlyPulls(t *testing.T) {
-	syncReaderAfterImport(t, true)
+	syncReaderAfterImport(t, importScenario{hasAncestry: true})
 }
 
 // An export of 0.3.0 has no ancestry.
 func TestImportWithoutAncestrySupersedesAPrunedRevision(t *testing.T) {
 	knownbug.ExpectFailure(t, 172, "reader holds generations [31 1]")
-	syncReaderAfterImport(t, false)
+	syncReaderAfterImport(t, importScenario{})
+}
+
+func TestImportByAUserSupersedesTheCopyOfADeviceThatOnlyPulls(t *testing.T) {
+	syncReaderAfterImport(t, importScenario{hasAncestry: true, isImportedByUser: true})
+}
+
+func TestImportByAUserSupersedesTheCopyOfAReaderBehindANewDepot(t *testing.T) {
+	knownbug.ExpectFailure(t, 172, "reader holds generations [31 1]")
+	syncReaderAfterImport(t, importScenario{hasAncestry: true, isImportedByUser: true, hasNewDepot: true})
+}
+
+func TestPartialImportSupersedesTheCopyOfAReaderBehindANewDepot(t *testing.T) {
+	knownbug.ExpectFailure(t, 172, "reader holds generations [31 1]")
+	syncReaderAfterImport(t, importScenario{hasAncestry: true, hasNewDepot: true})
 }
