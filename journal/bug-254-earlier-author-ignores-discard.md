@@ -4,9 +4,14 @@
 
 **Cause.** Only a state without an own edit follows a discard, and that flag never returns.
 
-**Left open.** No code was tried. The tablet would have to know which dots are its own, and the header records only that some are. Setting the flag again once the
-depot returns the state would let an author's refused edit go without its export. The document is listed under `set_aside`, and a discard on the tablet ends it.
+**Attempt that failed.** The flag was set again whenever a merge left exactly the upstream's state. That passed the test of this bug. But an author whose refused edit the depot
+had extended then lost it without an export of its own, and its sync reported success: `TestAuthorKeepsADiscardedEditThatItsDepotHasExtended`.
 
-**Test.** `TestEarlierAuthorFollowsADiscard` is expected to fail.
+**Left open.** The tablet would have to know which dots are its own, and which the depot still has. Writer ids are never stored, and a removal has one version vector, so that changes the format and the protocol.
+The document is listed under `set_aside`, and a discard on the tablet ends it. `TestEarlierAuthorFollowsADiscard` is expected to fail.
 
-The fix of bug 255 added a case: a tablet that only downloaded a refused move into a channel that its depot does not hold. It cannot tell that from a forwarded edit, so it keeps the state.
+**A move to a channel that the depot lacks.** The tester of the fix of bug 255 found that a tablet which had only downloaded such a move no longer followed its discard.
+It could not tell the move from an edit that the depot only forwards. The removal now has a flag if the depot holds the document in one of the tablet's channels, and the tablet then follows.
+Test: `TestReaderFollowsTheDiscardOfAMoveIfTheDepotReturnsTheOrder`. A tablet that has only the new channel still keeps the state, since it would otherwise lose an order that a hub may have accepted.
+
+**Cost.** One bit, which earlier releases ignore. If a hub has accepted the move while the depot is cut off, the tablet shows the depot's older revision until it syncs with a hub, as it did in 0.3.0.

@@ -266,3 +266,58 @@ func checkForwardersDiscard(t *testing.T, isReassigned bool) {
 		reader.requireUploadState("order", uploads.StateUploaded)
 	})
 }
+
+// The order moves to a channel that the depot lacks. The depot is offline after its discard, so it never learns that the hub accepts the move.
+func TestReaderFollowsTheDiscardOfAMoveIfTheDepotReturnsTheOrder(t *testing.T) {
+	for channels, expectedGeneration := range map[string]uint64{"crew next": 1, "log next": 2} {
+		t.Run(channels, func(t *testing.T) {
+			runFleetTest(t, func(t *testing.T, f *fleet) {
+				hub := f.add("hub", node.RoleHub, node.Link{})
+				f.setGrant("depot", []string{"crew", "log"}, crewChannels)
+				depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub"), Channels: []string{"crew", "log"}, Token: "depot"})
+				author, reader := f.addTablet("author", "crew", "depot"), f.addTablet("reader", "next", "hub")
+				hub.edit("order", "crew")
+				waitUntilQuiescent()
+				author.sync()
+				author.edit("order", "next")
+				_, _ = author.Sync(t.Context(), databaseName, nil) // The depot may relay the refusal already.
+				waitUntilQuiescent()
+				require.NoError(t, depot.discardRefused("order"))
+				depot.SetOnline(false)
+				waitUntilQuiescent()
+				author.setLink("crew", "hub")
+				author.sync()
+				reader.setLink(channels, "hub")
+				reader.sync()
+				reader.requireGenerations("order", 2)
+
+				reader.setLink(channels, "depot")
+				reader.requireIncompleteSync()
+				reader.requireGenerations("order", expectedGeneration)
+				reader.setLink(channels, "hub")
+				reader.sync()
+				reader.requireGenerations("order", 2)
+			})
+		})
+	}
+}
+
+func TestAuthorKeepsADiscardedEditThatItsDepotHasExtended(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		f.add("hub", node.RoleHub, node.Link{}).edit("order", "crew")
+		depot, author := f.addGrantedDepot("crew", "log"), f.addTablet("author", "crew", "depot")
+		waitUntilQuiescent()
+		depot.SetOnline(false)
+		waitUntilQuiescent()
+		author.sync()
+		author.edit("order", "crew")
+		author.sync()
+		depot.edit("order", "crew")
+		author.sync()
+		depot.SetOnline(true)
+		waitUntilQuiescent()
+		require.NoError(t, depot.discardRefused("order"))
+		author.requireIncompleteSync()
+		author.requireGenerations("order", 3)
+	})
+}
