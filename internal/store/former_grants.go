@@ -85,8 +85,8 @@ func (h *Handle) replaceWriteRules(access Access) {
 // mergeAgain merges the documents at indexes, and returns those that are still refused. The batch
 // has no Origin, because the stored state may differ from the sender's and must be offered to it.
 func (h *Handle) mergeAgain(original MergeBatch, indexes []int, results []MergeResult) (refused []int, err error) {
-	batch := MergeBatch{FromOldDevice: original.FromOldDevice, FromOldServer: original.FromOldServer, FromDepot: original.FromDepot}
-	batch.Unobtainable, batch.IsAbsenceUnconfirmed = original.Unobtainable, original.IsAbsenceUnconfirmed
+	batch := original
+	batch.Origin, batch.FromUpstream, batch.Documents = 0, false, nil
 	for _, index := range indexes {
 		batch.Documents = append(batch.Documents, original.Documents[index])
 	}
