@@ -9,9 +9,12 @@
 **Fix.** The merge closes it if the other side has the same revisions and a later move, and each node that repeated the tombstone had repeated the winner before (`detectRepeatedResolution`).
 A real deletion with the same tombstone, as in bug 196, fails that condition.
 
-**Test.** `TestResolutionThatAStockPeerRepeatsIsNoDeleteConflict`.
+The tester of that fix deleted the order on a depot that had received only the winner, and the merge closed the conflict of that real deletion.
+A node now marks the dot of a cancellation that a stock peer has brought, and the merge requires that mark. Nodes of earlier releases set none, so their delete conflicts stay.
 
-**Cost.** None. The depot lists the conflict until it syncs.
+**Tests.** `TestResolutionThatAStockPeerRepeatsIsNoDeleteConflict`, `TestDeletionAfterARepeatedWinnerStaysADeleteConflict`.
+
+**Cost.** One version vector entry for each such cancellation. The depot lists the conflict until it syncs.
 
 **Left.** The conflict stays if the winner is edited there first: `TestRepeatedResolutionIsNoDeleteConflictAfterAnEdit` is expected to fail. So it does if the hub has moved the order back,
-or if the order was deleted in between. The depot's state is then also that of a real deletion. Of 2,500 random histories, 14 end with a false delete conflict, against 18 before.
+if the tombstone arrives in an earlier request than the winner, or if the order was deleted in between. The depot's state is then also that of a real deletion. Of 2,500 random histories, 14 end with a false delete conflict, against 18 before.

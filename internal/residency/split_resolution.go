@@ -15,6 +15,15 @@ func (w *Write) IsCancellation(state *revtree.State, id revtree.RevisionID) bool
 		(state.LiveLeafCount() == 0 || state.HasDeleteConflict())
 }
 
+// RecordReplicatedCancellation follows a stock peer's revision id. It gives detectRepeatedResolution its evidence.
+func (w *Write) RecordReplicatedCancellation(state *revtree.State, id revtree.RevisionID) {
+	if state.LiveLeafCount() > 0 && w.IsCancellation(state, id) {
+		for _, dot := range state.Leaf(id).Dots {
+			state.MarkReplicatedDot(dot)
+		}
+	}
+}
+
 // FinishRecordedResolution is FinishSplitResolution for the tombstone that state records as offered together with the new revision id.
 func (w *Write) FinishRecordedResolution(state *revtree.State, id revtree.RevisionID) {
 	if !w.author.IsReader || w.leafCount == 0 || w.liveLeafCount > 0 && w.deleteConflictCounter%2 == 0 || !state.HasDeleteConflict() {
@@ -80,8 +89,8 @@ func (m *Merge) detectRepeatedResolution(state *revtree.State) bool {
 			if !leaf.Deleted || resolved.versionVector.Covers(dot) {
 				continue
 			}
-			// A node that has written the tombstone without the winner has deleted the document.
-			if !slices.ContainsFunc(winner.Dots, func(first revtree.Dot) bool {
+			// A node that has written the tombstone itself, or without the winner, has deleted the document.
+			if !cancelled.versionVector.IsReplicatedDot(dot) || !slices.ContainsFunc(winner.Dots, func(first revtree.Dot) bool {
 				return first.Writer == dot.Writer && first.Ordinal() < dot.Ordinal() && !resolved.versionVector.Covers(first)
 			}) {
 				return false

@@ -49,3 +49,15 @@ func (s *State) FindOfferedTombstone(cancellation Cancellation, id RevisionID) R
 func (t *Transfer) GetCancellation() Cancellation {
 	return Cancellation{len(t.branches) + len(t.sharedLeaves), t.VersionVector().getReservedNumber(entryDeleteConflict)}
 }
+
+// MarkReplicatedDot records that dot was issued for a stock peer's revision, and not for an edit on that node.
+func (s *State) MarkReplicatedDot(dot Dot) { s.raiseReservedNumber(formatReplicatedName(dot), 1) }
+
+// IsReplicatedDot reports whether s has the record of State.MarkReplicatedDot.
+func (s VersionVector) IsReplicatedDot(dot Dot) bool {
+	return s.getReservedNumber(formatReplicatedName(dot)) > 0
+}
+
+func formatReplicatedName(dot Dot) string {
+	return fmt.Sprint(auxiliaryPrefix, "replicated/", uint64(dot.Writer), "/", dot.Counter)
+}

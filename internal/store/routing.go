@@ -78,6 +78,7 @@ func (h *Handle) applyRoutedEdit(t *transaction, c *change, edit *Edit, startSeq
 	}
 	if edit.Path != nil {
 		write.FinishRecordedResolution(c.state, revision)
+		write.RecordReplicatedCancellation(c.state, revision)
 	}
 	h.withholdUnconfirmedChannels(c, &write, nil)
 	if leaf := c.state.Leaf(revision); leaf != nil && edit.Path != nil && h.mayOmitFormerChannels(c, leaf) {

@@ -159,6 +159,13 @@ func TestSplitStockPushRevertsNoConcurrentReassignment(t *testing.T) {
 
 // repeatResolution returns a hub that has resolved a conflict for the former crew, and a depot that has those revisions from a stock peer.
 func repeatResolution(t *testing.T, isDeletedFirst bool) (hub, depot *fixture) {
+	hub, depot, moved := repeatWinner(t, isDeletedFirst)
+	depot.apply(newStockEdit(t, nil, hub.getLeaves("a")[1].String(), moved.String()))
+	return hub, depot
+}
+
+// repeatWinner is repeatResolution without the stock peer's tombstone of moved.
+func repeatWinner(t *testing.T, isDeletedFirst bool) (hub, depot *fixture, moved revtree.RevisionID) {
 	hub, depot = newServerFixture(t, ProfileServer), newDepot(t)
 	hub.addBranch("a", []string{"crew"}, "1-a")
 	moved, edited := hub.put("a", "moved", "other"), parsePath(t, "2-edit")[0]
@@ -171,8 +178,7 @@ func repeatResolution(t *testing.T, isDeletedFirst bool) (hub, depot *fixture) {
 		depot.apply(Edit{ID: "a", Parent: moved, Deleted: true})
 	}
 	depot.apply(newStockEdit(t, []string{"crew"}, winner.String(), "2-edit"))
-	depot.apply(newStockEdit(t, nil, hub.getLeaves("a")[1].String(), moved.String()))
-	return hub, depot
+	return hub, depot, moved
 }
 
 func TestResolutionThatAStockPeerRepeatsIsNoDeleteConflict(t *testing.T) {
@@ -364,4 +370,17 @@ func TestSharedGrantOfACreatorOpensNoOrder(t *testing.T) {
 	creator := Access{Name: "creator", Read: []string{"bulletins", "crew"}, Write: []string{"bulletins", "crew", "next"}}
 	require.NoError(t, uploadEdit(t, hub.db.WithAccess(creator), newStockEdit(t, []string{"next"}, "2-b", "1-a"), false))
 	requireForbiddenEdit(t, hub.db.WithAccess(buildAccess("bulletins", "third")), newStockEdit(t, []string{"third"}, "1-x"))
+}
+
+func TestDeletionAfterARepeatedWinnerStaysADeleteConflict(t *testing.T) {
+	for _, pullsFirst := range []bool{false, true} {
+		hub, depot, moved := repeatWinner(t, false)
+		depot.apply(Edit{ID: "a", Parent: moved, Deleted: true})
+		server := hub.db.WithAccess(depotAccess)
+		if pullsFirst {
+			require.NoError(t, copyDocument(t, server, depot.Handle, "a", true).Err)
+		}
+		require.NoError(t, copyDocument(t, depot.Handle, server, "a", false).Err)
+		hub.requireDeleteConflict("a", true)
+	}
 }
