@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"net/url"
@@ -21,6 +22,13 @@ type reportSource struct {
 	epoch, sequence uint64
 }
 
+// An earlierReport is what an upstream had confirmed when a download failed over to another one.
+type earlierReport struct {
+	reportSource
+	evictable           protocol.Replicas
+	replicatedSequences map[string]uint64
+}
+
 // evictionState is guarded by link.mutex.
 type evictionState struct {
 	// reportSource is the upstream that has answered last.
@@ -28,6 +36,8 @@ type evictionState struct {
 	// replicatedSequences holds, by document, the sequence of a state that a download has shown to be on two hubs.
 	// A link that syncs only on request would otherwise learn that in a later sync.
 	replicatedSequences map[string]uint64
+	// earlierReports holds at most one entry for each other upstream, until the next session.
+	earlierReports []earlierReport
 	// A manual link evicts once after each answer of an upstream: while answerCount exceeds handledAnswerCount.
 	answerCount, handledAnswerCount int
 	// answerTime has no monotonic reading, which would stop while the device is suspended.
@@ -40,6 +50,7 @@ func (m *attachmentManager) followReplicasLocked() {
 	if !m.isOnDemand() || !l.groups[0].connected {
 		return
 	}
+	m.eviction.earlierReports = nil
 	r, pull := l.groups[0].recorder, &l.groups[0].progress.Pull
 	var evictable protocol.Replicas
 	// The pull sets aside a document that the upstream has acknowledged and then discarded.
@@ -96,13 +107,28 @@ func (m *attachmentManager) recordReplicatedState(id, digest string, source repo
 	} else if source.epoch != m.eviction.epoch && l.groups[0].connected {
 		return
 	} else if source.epoch != m.eviction.epoch {
-		l.stored.Evictable = protocol.Replicas{}
-		clear(m.eviction.replicatedSequences)
+		m.switchSourceLocked(source)
 	}
 	if localDigest == digest {
 		m.eviction.replicatedSequences[id] = sequence
 	}
 	m.recordAnswerLocked(source)
+}
+
+// switchSourceLocked moves the current report to earlierReports, and resumes the one of source if its epoch is unchanged.
+func (m *attachmentManager) switchSourceLocked(source reportSource) {
+	e, stored := &m.eviction, &m.link.stored
+	reports := append(slices.Clip(e.earlierReports), earlierReport{e.reportSource, stored.Evictable, e.replicatedSequences})
+	e.earlierReports, stored.Evictable, e.replicatedSequences = nil, protocol.Replicas{}, map[string]uint64{}
+	for _, report := range reports {
+		switch {
+		case !m.link.isManual() || report.epoch == 0:
+		case report.server != source.server:
+			e.earlierReports = append(e.earlierReports, report)
+		case report.epoch == source.epoch:
+			e.reportSource, stored.Evictable, e.replicatedSequences = report.reportSource, report.evictable, report.replicatedSequences
+		}
+	}
 }
 
 // enforceBudget evicts while an upstream is connected, and once after it has answered a manual link.
@@ -140,19 +166,52 @@ func (m *attachmentManager) evictOnCurrentReport(ctx context.Context, missingByt
 	l.mutex.Lock()
 	isConnected, source := l.groups[0].connected, m.eviction.reportSource
 	isRecent := l.isManual() && time.Since(m.eviction.answerTime).Abs() < manualReportLifetime
-	hasReport := l.stored.Evictable.Sequence > 0 || len(m.eviction.replicatedSequences) > 0
+	hasReport := l.stored.Evictable.Sequence > 0 || len(m.eviction.replicatedSequences)+len(m.eviction.earlierReports) > 0
 	l.mutex.Unlock()
 	if isConnected {
 		return m.evictAttachments(ctx, missingBytes, func(string) bool { return l.groups[0].connected })
 	} else if !isRecent || !hasReport || !l.database.NeedsEviction(m.getBudget(), missingBytes) {
 		return nil
 	}
-	report, err := l.requestReport(ctx, source.server, url.Values{reportParameter: {fmt.Sprint(source.sequence)}})
-	if err != nil || report.Epoch != source.epoch || !report.IsCovered || report.IsSingleCopy {
+	excludedIDs, isConfirmed := m.confirmReport(ctx, source)
+	if !isConfirmed {
 		return nil // A manual link does not retry. Its next sync or download evicts.
 	}
-	return m.evictAttachments(ctx, missingBytes, func(id string) bool {
-		return m.eviction.epoch == source.epoch && !slices.Contains(report.Excluded, id)
+	isCurrentLocked := func(id string) bool { return m.eviction.epoch == source.epoch && !slices.Contains(excludedIDs, id) }
+	targetBytes := int64(l.database.AttachmentBytes()) - missingBytes
+	err := m.evictAttachments(ctx, missingBytes, isCurrentLocked)
+	l.mutex.Lock()
+	earlierReports := m.eviction.earlierReports
+	l.mutex.Unlock()
+	for _, report := range earlierReports {
+		missingBytes = min(missingBytes, max(0, int64(l.database.AttachmentBytes())-targetBytes))
+		err = errors.Join(err, m.evictOnEarlierReport(ctx, missingBytes, report, isCurrentLocked))
+	}
+	return err
+}
+
+// confirmReport asks source whether the hubs still hold what it has reported, apart from excludedIDs.
+func (m *attachmentManager) confirmReport(ctx context.Context, source reportSource) (excludedIDs []string, isConfirmed bool) {
+	report, err := m.link.requestReport(ctx, source.server, url.Values{reportParameter: {fmt.Sprint(source.sequence)}})
+	return report.Excluded, err == nil && report.Epoch == source.epoch && report.IsCovered && !report.IsSingleCopy
+}
+
+// evictOnEarlierReport needs a confirmation by the server of report, because that of another does not show a restore of it.
+func (m *attachmentManager) evictOnEarlierReport(ctx context.Context, missingBytes int64, report earlierReport, isCurrentLocked func(id string) bool) error {
+	l := m.link
+	if !l.database.NeedsEviction(m.getBudget(), missingBytes) {
+		return nil
+	}
+	excludedIDs, isConfirmed := m.confirmReport(ctx, report.reportSource)
+	if !isConfirmed {
+		return nil
+	}
+	return l.database.EvictAttachments(ctx, m.getBudget(), missingBytes, func(id string, sequence uint64) bool {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		isListed := slices.ContainsFunc(m.eviction.earlierReports, func(listed earlierReport) bool { return listed.reportSource == report.reportSource })
+		isReplicated := report.evictable.Covers(id, sequence) || report.replicatedSequences[id] == sequence
+		return isListed && isReplicated && !slices.Contains(excludedIDs, id) && isCurrentLocked(id)
 	})
 }
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/node"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -34,6 +33,39 @@ func TestManualLinkEvictsAnEarlierDownload(t *testing.T) {
 }
 
 func TestManualLinkEvictsAnEarlierDownloadAfterAFailover(t *testing.T) {
-	knownbug.ExpectFailure(t, 282, "tablet has the content of photo 0: true")
 	checkEvictionOfEarlierDownload(t, "hub-1")
+}
+
+func TestDownloadFromAnEarlierUpstreamIsEvictedOnlyOnItsCurrentReport(t *testing.T) {
+	for _, upstreamState := range []string{"unchanged", "unreachable", "restarted"} {
+		t.Run(upstreamState, func(t *testing.T) {
+			runWithTwoHubs(t, func(t *testing.T, f *fleet, hub, _ *member) {
+				first, second := hub.attachPhoto("first"), hub.attachPhoto("second")
+				waitUntilQuiescent()
+				tablet := f.add("tablet", node.RoleTablet, buildOnDemandLink(onDemandPhotoBytes*3/2, "hub-1", "hub-2"))
+				tablet.sync()
+				waitUntilQuiescent()
+				require.NoError(t, tablet.fetchPhoto("first", first))
+				waitUntilQuiescent()
+				// The link repeats an eviction that finds a file in use.
+				blobs := tablet.getDatabase().Blobs()
+				release := blobs.Protect(first.SHA256)
+				defer blobs.Protect(second.SHA256)()
+				f.setUnreachable("hub-1")
+				require.NoError(t, tablet.fetchPhoto("second", second))
+				time.Sleep(30 * time.Second)
+				if upstreamState != "unreachable" {
+					f.setUnreachable("")
+				}
+				if upstreamState == "restarted" {
+					hub.stop()
+					hub.start()
+				}
+				time.Sleep(time.Minute)
+				release()
+				waitUntilQuiescent()
+				tablet.requireDownloaded(upstreamState != "unchanged", first)
+			})
+		})
+	}
 }
