@@ -127,6 +127,27 @@ func (s *Store) openFile(sha [32]byte) (vfs.File, int64, *Reference, error) {
 // Verify checks the blob's checksums and its SHA-256. It changes no file.
 func (s *Store) Verify(sha [32]byte) (Info, error) { return s.CopyTo(io.Discard, sha) }
 
+// VerifyOrRepair is Verify, but treats damage as a Reader does: it corrects or quarantines the file.
+func (s *Store) VerifyOrRepair(sha [32]byte) (Info, error) {
+	info, err := s.Verify(sha)
+	if !errors.Is(err, ErrCorruption) {
+		return info, err
+	}
+	reader, err := s.Open(sha)
+	if err != nil {
+		return Info{}, err
+	}
+	defer reader.Close()
+	hash := sha256.New()
+	if _, err := io.Copy(hash, reader); err != nil {
+		return Info{}, err
+	}
+	if actual := [32]byte(hash.Sum(nil)); actual != sha {
+		return Info{}, reader.source.wrapError(fmt.Errorf("%w: content has SHA-256 %x", ErrCorruption, actual))
+	}
+	return Info{SHA256: sha, Length: reader.Size()}, nil
+}
+
 // CopyTo writes the blob's content to destination and verifies it as Verify does.
 func (s *Store) CopyTo(destination io.Writer, sha [32]byte) (Info, error) {
 	defer s.protectObject(sha)()

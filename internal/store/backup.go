@@ -243,12 +243,13 @@ func (r *reader) writeBlobs(ctx context.Context, destination io.Writer, hold *ob
 	return nil
 }
 
-// addRetainedBlobs adds the content that an offline edit may still need. It omits an absent or damaged
-// blob, which no repair would fetch.
+// addRetainedBlobs adds the content that an offline edit may still need. It quarantines each damaged blob, which raises
+// the alarm, and then fails. It omits a blob that was absent or quarantined before, since no client is asked for that.
 func (r *reader) addRetainedBlobs(ctx context.Context, lengths map[[32]byte]int64, hold *objectHold) error {
 	blobs := r.database.blobs
 	prefix := r.database.space.AppendKey(nil, layout.KindMetadata, retainedPrefix)
-	return r.scan(kv.NewPrefixRange(prefix), func(key, _ []byte) error {
+	var damageError error
+	err := r.scan(kv.NewPrefixRange(prefix), func(key, _ []byte) error {
 		var sha [32]byte
 		copy(sha[:], key[len(prefix):])
 		if _, isListed := lengths[sha]; isListed {
@@ -259,13 +260,18 @@ func (r *reader) addRetainedBlobs(ctx context.Context, lengths map[[32]byte]int6
 		}
 		if reference, err := blobs.FindReference(sha); err == nil && reference != nil && hold.name != "" {
 			lengths[sha] = reference.Length
-		} else if info, err := blobs.Verify(sha); err == nil {
+		} else if id := string(key[len(prefix)+len(sha):]); blobs.IsAbsent(sha) {
+			r.database.engine.store.options.Logger.Warn("the backup lacks a removed attachment that is lost", "database", r.database.name, "document", id, "sha256", fmt.Sprintf("%x", sha))
+		} else if info, err := blobs.VerifyOrRepair(sha); err == nil {
 			lengths[sha] = info.Length
-		} else if !errors.Is(err, blob.ErrNotFound) && !errors.Is(err, blob.ErrCorruption) {
+		} else if isLostBlob(err) {
+			damageError = fmt.Errorf("a removed attachment of document %q, which an offline edit may need, is lost: %w", id, err)
+		} else {
 			return err
 		}
 		return ctx.Err()
 	})
+	return cmp.Or(err, damageError)
 }
 
 func (r *reader) writeBlob(destination io.Writer, sha [32]byte, length int64, hold *objectHold) error {

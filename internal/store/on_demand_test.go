@@ -5,6 +5,7 @@ import (
 	"os"
 	"testing"
 
+	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/test/require"
 )
@@ -37,6 +38,7 @@ func TestBackupHoldsIntactRetainedContent(t *testing.T) {
 	require.NoError(t, os.Remove(hub.getBlobPath(photos[1])))
 	require.NoError(t, os.WriteFile(hub.getBlobPath(photos[2]), []byte("other content"), 0o600))
 
+	require.ErrorIs(t, hub.store.Backup(t.Context(), new(bytes.Buffer)), blob.ErrCorruption)
 	var backup bytes.Buffer
 	require.NoError(t, hub.store.Backup(t.Context(), &backup))
 	options := Options{Directory: t.TempDir(), Profile: ProfileServer}

@@ -43,7 +43,12 @@ func (h *Handle) ListRetentions(afterKey []byte) (retentions []Retention, err er
 			seconds, _ := binary.Uvarint(value)
 			retention := Retention{Key: slices.Clone(key[layout.KeyPrefixLength:]), Seconds: int64(seconds)}
 			if prefix == retainedPrefix {
-				info, release, isPresent := d.blobs.Pin([32]byte(retention.Key[len(prefix):]))
+				sha := [32]byte(retention.Key[len(prefix):])
+				if err := d.blobs.ReinstateObject(sha); err != nil {
+					// The cause is not wrapped, because a 503 for this list tells a peer that the server is recovering.
+					return fmt.Errorf("check the retained attachment %x: %s", sha, err.Error())
+				}
+				info, release, isPresent := d.blobs.Pin(sha)
 				if !isPresent {
 					return nil
 				}

@@ -1,0 +1,67 @@
+package store
+
+import (
+	"bytes"
+	"io"
+	"maps"
+	"os"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/portmere/coppice/internal/blob"
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/test/objecttest"
+	"github.com/portmere/coppice/test/require"
+)
+
+func (f *fixture) putRetainedAttachments(contents ...string) []revtree.Attachment {
+	require.NoError(f.t, f.db.NoteOnDemandNodes())
+	attachments := f.putAttachments("order", "crew", contents...)
+	f.putAttachments("order", "crew")
+	return attachments
+}
+
+func (f *fixture) requireRetainedInBackup(t *testing.T, attachments []revtree.Attachment) {
+	t.Helper()
+	var backup bytes.Buffer
+	require.NoError(t, f.store.Backup(t.Context(), &backup))
+	options := Options{FS: vfs.NewCrashableMem(), Directory: fixtureDirectory, Profile: ProfileServer}
+	require.NoError(t, Restore(&backup, options))
+	restored := openFixture(t, options)
+	for _, attachment := range attachments {
+		_, err := restored.db.blobs.Verify(attachment.SHA256)
+		require.NoError(t, err)
+	}
+}
+
+func TestBackupReportsRetainedObjectsThatTheBucketLacks(t *testing.T) {
+	server := new(objecttest.Server)
+	hub := openFixture(t, Options{FS: vfs.NewCrashableMem(), Directory: fixtureDirectory, Objects: server, Profile: ProfileServer})
+	require.NoError(t, hub.store.bucket.BindDirectory(1))
+	photos := hub.putRetainedAttachments("first", "second")
+	var original map[string][]byte
+	server.UpdateObjects(func(objects map[string][]byte) {
+		original = maps.Clone(objects)
+		clear(objects)
+	})
+	require.ErrorIs(t, hub.store.Backup(t.Context(), io.Discard), blob.ErrCorruption)
+	require.NoError(t, hub.store.Backup(t.Context(), io.Discard))
+	requireEqual(t, "EventCount", hub.store.Damage().EventCount, len(photos))
+
+	server.UpdateObjects(func(objects map[string][]byte) { maps.Copy(objects, original) })
+	retentions, err := hub.ListRetentions([]byte(retainedPrefix))
+	require.NoError(t, err)
+	requireEqual(t, "retentions after the return of the objects", len(retentions), len(photos))
+	hub.requireRetainedInBackup(t, photos)
+}
+
+func TestBackupCorrectsAFlippedBitInARetainedFile(t *testing.T) {
+	hub := openFixture(t, Options{Directory: t.TempDir(), Profile: ProfileServer})
+	photos := hub.putRetainedAttachments("photo")
+	content, err := os.ReadFile(hub.getBlobPath(photos[0]))
+	require.NoError(t, err)
+	content[0] ^= 1
+	require.NoError(t, os.WriteFile(hub.getBlobPath(photos[0]), content, 0o600))
+	hub.requireRetainedInBackup(t, photos)
+}

@@ -1,0 +1,17 @@
+# Bug 290: a backup silently omitted a damaged retained attachment
+
+**Found by** reading the fix of [bug 250](bug-250-backup-omits-returned-objects.md), and reproduced with a bucket that lacked its objects.
+
+**Symptom.** The backup succeeded without a photo that an offline edit needed, and nothing raised the alarm. One flipped bit in the file had the same effect.
+
+**Cause.** A backup only verified a retained file, and skipped it after any damage.
+
+**Fix.** It reads a damaged file like a client, which corrects it, or quarantines it and raises the alarm. A hub then copies it from its peer within an hour. The backup that finds such a loss fails, after
+examining all retained files. Later ones succeed and log the omission: a removed photo must not stop the backups of everything else.
+The list of retentions, which peers and `export --history` read, now reinstates a quarantined object that has returned.
+
+**Test.** `TestBackupReportsRetainedObjectsThatTheBucketLacks`, `TestBackupCorrectsAFlippedBitInARetainedFile`. `TestBackupHoldsIntactRetainedContent` now requires the first backup to fail.
+
+**Cost.** One failed backup for each discovery. With a bucket, one `stat` per listed retention.
+
+**Not reported.** A retained file that is gone from the data directory is only logged. A retention without a file also follows the removal of an attachment whose loss was acknowledged.
