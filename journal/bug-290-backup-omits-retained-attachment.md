@@ -9,6 +9,7 @@
 **Fix.** It reads a damaged file like a client, which corrects it, or quarantines it and raises the alarm. A hub then copies it from its peer within an hour. The backup that finds such a loss fails, after
 examining all retained files. Later ones succeed and log the omission: a removed photo must not stop the backups of everything else.
 The list of retentions, which peers and `export --history` read, now reinstates a quarantined object that has returned.
+So do the arrival of the offline edit and a read of its photo. Without that, the first version of this fix reported a returned object as missing: `TestOfflineEditGetsARetainedObjectThatHasReturned`.
 
 **Test.** `TestBackupReportsRetainedObjectsThatTheBucketLacks`, `TestBackupCorrectsAFlippedBitInARetainedFile`. `TestBackupHoldsIntactRetainedContent` now requires the first backup to fail.
 

@@ -25,6 +25,9 @@ func (h *Handle) CanDownloadForClient() bool { return h.database.onDemand.source
 func (h *Handle) DownloadForClient(ctx context.Context, id string, attachment revtree.Attachment, claimedChannel string) error {
 	d, request := h.database, AttachmentRequest{ID: id, Attachment: attachment}
 	downloader, asksServers := d.newRelayHandle(id), true
+	if err := d.reinstateRetainedObject(id, attachment.SHA256); err != nil {
+		return err
+	}
 	if err := d.readLocked(id, func(r *reader, pointer *layout.Header) error {
 		isReader, err := h.hasBeenReadable(pointer)
 		if isMissing, _ := r.hasMissingMarker(attachment.SHA256, id); isMissing && isReader {

@@ -100,6 +100,20 @@ func (d *Database) openRetainedBlob(id string, sha [32]byte) (*blob.Reader, erro
 	return d.openBlob(sha)
 }
 
+// reinstateRetainedObject ends the quarantine of an object that is retained for id and has returned, and any missing marker of id for it.
+func (d *Database) reinstateRetainedObject(id string, sha [32]byte) error {
+	if !d.blobs.HasBucket() {
+		return nil
+	}
+	if value, err := d.readDurableValue(d.buildAttachmentKey(retainedPrefix, sha, id)); value == nil {
+		return err
+	}
+	if err := d.blobs.ReinstateObject(sha); err != nil {
+		return kv.ClassifyError(err)
+	}
+	return d.clearMissingMarker(id, sha)
+}
+
 // recordFormerChannels notes the channels whose readers lose sight of an attachment of the modified document c, because
 // either leaves it. Their depots may still forward an offline edit with that attachment. next counts the new references.
 func (t *transaction) recordFormerChannels(c *change, next revtree.BlobCounts) {

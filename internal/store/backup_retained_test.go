@@ -65,3 +65,35 @@ func TestBackupCorrectsAFlippedBitInARetainedFile(t *testing.T) {
 	require.NoError(t, os.WriteFile(hub.getBlobPath(photos[0]), content, 0o600))
 	hub.requireRetainedInBackup(t, photos)
 }
+
+func TestOfflineEditGetsARetainedObjectThatHasReturned(t *testing.T) {
+	for _, returnsBeforeEdit := range []bool{true, false} {
+		server := new(objecttest.Server)
+		hub, tablet := openFixture(t, Options{FS: vfs.NewCrashableMem(), Directory: fixtureDirectory, Objects: server, Profile: ProfileServer}), newFixture(t)
+		require.NoError(t, hub.store.bucket.BindDirectory(1))
+		photo := hub.putRetainedAttachments("photo")[0]
+		tablet.put("order", "offline", "crew")
+		tablet.putAttachments("order", "crew", "photo")
+		var original map[string][]byte
+		server.UpdateObjects(func(objects map[string][]byte) {
+			original = maps.Clone(objects)
+			clear(objects)
+		})
+		require.ErrorIs(t, hub.store.Backup(t.Context(), io.Discard), blob.ErrCorruption)
+
+		restoreObjects := func(objects map[string][]byte) { maps.Copy(objects, original) }
+		batch := MergeBatch{Documents: []Incoming{{ID: "order", Transfer: readTransfer(t, tablet.Handle, TransferRequest{ID: "order"}, nil).Data}}}
+		if returnsBeforeEdit {
+			server.UpdateObjects(restoreObjects)
+			require.ErrorIs(t, hub.DownloadForClient(t.Context(), "order", photo, ""), errSearchInProgress)
+		} else {
+			batch.Unobtainable = []SoughtAttachment{{"order", photo.SHA256, photo.Length}}
+		}
+		_, err := hub.Merge(batch)
+		require.NoError(t, err)
+		server.UpdateObjects(restoreObjects)
+		content, err := hub.FetchAttachment(t.Context(), "order", photo.SHA256)
+		require.NoError(t, err)
+		require.NoError(t, content.Close())
+	}
+}

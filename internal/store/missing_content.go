@@ -366,6 +366,9 @@ func (h *Handle) fetchMissingContent(ctx context.Context, id string, sha [32]byt
 	}); err != nil {
 		return nil, err
 	}
+	if err := d.reinstateRetainedObject(id, sha); err != nil {
+		return nil, err
+	}
 	if isReferenced && !d.isHub() {
 		// Any other failure leaves the marker, which OpenAttachment reports.
 		if err := d.downloadMissingContent(ctx, d.newRelayHandle(id), request); err != nil && ctx.Err() != nil {
