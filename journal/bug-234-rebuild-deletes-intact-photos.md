@@ -16,6 +16,10 @@ A reader of those channels may refer to the file in that document. A file withou
 A rebuild that may have lost settings or metadata now counts as a rollback, after which a server retains for 30 days in any case: `TestRebuildWithoutTheSettingsRetainsAttachments`.
 With the tester's damage, 300 of 300 photos are readable instead of 291. A fleet without on-demand nodes pays for that retention too.
 
-**Left.** If the reference or the pointer is lost together with the record, as in a damaged log, the file is kept but counts as missing, unless a node that may read every channel returns the document.
-The hub then has only the sender's digest, exactly as for a device that names another crew's photo. Accepting it would make a digest a credential.
-`TestReaderReturnsADocumentThatARebuildHasLostWithItsIndexes` is expected to fail.
+**Third fix.** A damaged log loses the record, the pointer and the reference together. The hub then had only the sender's digest, and accepting that would make a digest a credential.
+A hub with on-demand nodes now appends each new reference, with its channels, to a file beside its attachments. A rebuild retains those of the states that it has lost.
+With 8 KiB of a log zeroed, 300 of 300 photos are readable instead of 295. Tests: `TestReaderReturnsADocumentThatARebuildHasLostWithItsIndexes`, `TestReferenceLogSkipsDamageAndKeepsTwoFiles`.
+That costs one unsynced append for each commit that adds an attachment or moves a document with one, and up to 32 MiB for each database.
+
+**Left.** The file has at least the latest 16 MiB of references, about 150,000, and none from before the first on-demand node. If a rebuild loses any other document together with its pointer or its reference,
+the only hub keeps the file but reports it as missing. A complete copy would need its own compaction. `TestReaderReturnsADocumentThatTheReferenceLogLacks` is expected to fail.

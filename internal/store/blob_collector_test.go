@@ -68,7 +68,9 @@ func (f *fixture) requireFiles(expected ...revtree.Attachment) {
 		expectedNames[fmt.Sprintf("%x", attachment.SHA256[:4])] = true
 	}
 	requireEqual(f.t, "blob files", actualNames, expectedNames)
-	requireEqual(f.t, "AttachmentBytes", int64(f.db.AttachmentBytes()), disktest.MeasureBytes(f.options.FS, f.store.joinPath(blobDirectoryName)))
+	referenceLog, err := f.db.getReferenceLogDirectory().ReadFile(referenceLogName)
+	require.NoError(f.t, err)
+	requireEqual(f.t, "AttachmentBytes", int64(f.db.AttachmentBytes()), disktest.MeasureBytes(f.options.FS, f.store.joinPath(blobDirectoryName))-int64(len(referenceLog)))
 }
 
 func (f *fixture) listAttachments() (attachments []revtree.Attachment) {

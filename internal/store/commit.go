@@ -45,6 +45,7 @@ func (t *transaction) commit(point *durabilityPoint) error {
 		return err
 	}
 	point.commitIndex = commitIndex
+	t.logReferences()
 	if indexes.needsBuilder {
 		d.noteDefinitionChange()
 	}

@@ -33,26 +33,40 @@ func (l *rebuilder) retainLostReferences(d *Database) error {
 	}
 	err := l.flush()
 	if err == nil && d.retainsAttachments() {
-		err = l.Scan(bounds, func(key, _ []byte) error {
+		err = errors.Join(l.retainLoggedReferences(d), l.Scan(bounds, func(key, _ []byte) error {
 			var sha [32]byte
 			id := string(key[len(prefix)+copy(sha[:], key[len(prefix):]):])
-			err := d.read(func(r *reader) error { return l.retainIfLost(r, sha, id) })
+			value, err := l.GetValue(d.space.AppendKey(nil, layout.KindSalvagedPointer, id))
+			if err != nil {
+				return err
+			}
+			salvaged, err := layout.DecodePointer(value)
+			if err != nil {
+				salvaged = layout.Header{}
+			}
+			err = d.read(func(r *reader) error { return l.retainIfLost(r, sha, id, salvaged) })
 			return errors.Join(err, l.flushIfFull(), l.store.closing.Err())
-		})
+		}))
 	}
 	l.batch.DeleteRange(bounds.Lower, bounds.Upper)
 	return err
 }
 
-func (l *rebuilder) retainIfLost(r *reader, sha [32]byte, id string) error {
+func (l *rebuilder) retainLoggedReferences(d *Database) error {
+	return d.scanReferenceLog(func(sha [32]byte, id string, logged layout.Header) error {
+		kept, err := l.getHeader(d.space, id)
+		if err == nil && kept.Sequence < logged.Sequence && !d.blobs.IsAbsent(sha) {
+			err = d.read(func(r *reader) error { return l.retainIfLost(r, sha, id, logged) })
+		}
+		return errors.Join(err, l.flushIfFull(), l.store.closing.Err())
+	})
+}
+
+// retainIfLost takes the header of a state of id that had the blob. It is zero if that is unknown.
+func (l *rebuilder) retainIfLost(r *reader, sha [32]byte, id string, salvaged layout.Header) error {
 	d := r.database
 	kept, err := l.getHeader(d.space, id)
-	value, pointerError := l.GetValue(d.space.AppendKey(nil, layout.KindSalvagedPointer, id))
-	salvaged, decodeError := layout.DecodePointer(value)
-	if decodeError != nil {
-		salvaged = layout.Header{}
-	}
-	if err = errors.Join(err, pointerError); err != nil || kept.Exists() && kept.Sequence == salvaged.Sequence {
+	if err != nil || kept.Exists() && kept.Sequence == salvaged.Sequence {
 		return err
 	}
 	if kept.IsHeld() {

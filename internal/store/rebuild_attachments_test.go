@@ -1,6 +1,7 @@
 package store
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -13,9 +14,11 @@ import (
 	"github.com/portmere/coppice/test/require"
 )
 
-// rebuildWithoutOrder leaves the document "order" only on an on-demand tablet. losesIndexes also removes its pointer and its reference.
-// Each of lostKinds has a single key, which is removed too.
-func rebuildWithoutOrder(t *testing.T, losesIndexes bool, lostKinds ...byte) (hub, tablet *fixture, photo revtree.Attachment) {
+// rebuildLosses selects what a hub loses besides a record. The indexes are its pointer and its reference.
+type rebuildLosses struct{ indexes, settings, referenceLog bool }
+
+// rebuildWithoutOrder leaves the document "order" only on an on-demand tablet.
+func rebuildWithoutOrder(t *testing.T, losses rebuildLosses) (hub, tablet *fixture, photo revtree.Attachment) {
 	hub, tablet = openFixture(t, Options{FS: vfs.NewCrashableMem(), Directory: fixtureDirectory, Profile: ProfileServer}), newFixture(t)
 	require.NoError(t, hub.db.NoteOnDemandNodes())
 	photo = hub.putAttachments("order", "crew", "photo")[0]
@@ -25,11 +28,14 @@ func rebuildWithoutOrder(t *testing.T, losesIndexes bool, lostKinds ...byte) (hu
 	require.NoError(t, err)
 	space, pointer := hub.db.space, hub.getPointer("order")
 	lostKeys := [][]byte{space.AppendRecordKey(nil, pointer.LocalityKey, pointer.Sequence)}
-	if losesIndexes {
+	if losses.indexes {
 		lostKeys = append(lostKeys, space.AppendKey(nil, layout.KindPointer, "order"), buildReferenceKey(space, photo.SHA256, "order"))
 	}
-	for _, kind := range lostKinds {
-		lostKeys = append(lostKeys, space.AppendPrefix(nil, kind))
+	if losses.settings {
+		lostKeys = append(lostKeys, space.AppendPrefix(nil, layout.KindSettings))
+	}
+	if losses.referenceLog {
+		require.NoError(t, hub.db.getReferenceLogDirectory().ReplaceFile(referenceLogName, nil))
 	}
 	hub.rebuildWithout(lostKeys...)
 	require.NoError(t, hub.db.MarkRecovered())
@@ -38,7 +44,7 @@ func rebuildWithoutOrder(t *testing.T, losesIndexes bool, lostKinds ...byte) (hu
 }
 
 func TestRebuildRetainsTheAttachmentsOfALostDocumentForItsReaders(t *testing.T) {
-	hub, tablet, photo := rebuildWithoutOrder(t, false)
+	hub, tablet, photo := rebuildWithoutOrder(t, rebuildLosses{referenceLog: true})
 	foreign := hub.db.WithAccess(Access{Name: "foreign", Read: []string{"other"}, WriteAll: true})
 	requireEqual(t, "IsIncomplete for another crew", copyDocument(t, tablet.Handle, foreign, "order", false).IsIncomplete, true)
 	requireEqual(t, "Changed for a reader", copyDocument(t, tablet.Handle, hub.db.WithAccess(buildAccess("crew")), "order", false).Changed, true)
@@ -47,7 +53,7 @@ func TestRebuildRetainsTheAttachmentsOfALostDocumentForItsReaders(t *testing.T) 
 
 func TestRebuildRetainsAFileWithoutAReferenceForTheRetention(t *testing.T) {
 	bubbletest.Run(t, func(t *testing.T) {
-		hub, _, photo := rebuildWithoutOrder(t, true)
+		hub, _, photo := rebuildWithoutOrder(t, rebuildLosses{indexes: true, referenceLog: true})
 		hub.requireFiles(photo)
 		time.Sleep(AttachmentRetention)
 		hub.reopen()
@@ -57,17 +63,60 @@ func TestRebuildRetainsAFileWithoutAReferenceForTheRetention(t *testing.T) {
 }
 
 func TestReaderReturnsADocumentThatARebuildHasLostWithItsIndexes(t *testing.T) {
+	hub, tablet, photo := rebuildWithoutOrder(t, rebuildLosses{indexes: true})
+	foreign := hub.db.WithAccess(Access{Name: "foreign", Read: []string{"other"}, WriteAll: true})
+	requireEqual(t, "IsIncomplete for another crew", copyDocument(t, tablet.Handle, foreign, "order", false).IsIncomplete, true)
+	requireEqual(t, "IsIncomplete for a reader", copyDocument(t, tablet.Handle, hub.db.WithAccess(buildAccess("crew")), "order", false).IsIncomplete, false)
+	hub.requireContent("order", photo, "photo")
+}
+
+func TestReaderReturnsADocumentThatTheReferenceLogLacks(t *testing.T) {
 	knownbug.ExpectFailure(t, 234, "IsIncomplete for a reader = true")
-	hub, tablet, _ := rebuildWithoutOrder(t, true)
+	hub, tablet, _ := rebuildWithoutOrder(t, rebuildLosses{indexes: true, referenceLog: true})
 	requireEqual(t, "IsIncomplete for a reader", copyDocument(t, tablet.Handle, hub.db.WithAccess(buildAccess("crew")), "order", false).IsIncomplete, false)
 }
 
+func TestReferenceLogOmitsContentThatASenderHasOnlyNamed(t *testing.T) {
+	hub, tablet := openFixture(t, Options{FS: vfs.NewMem(), Directory: fixtureDirectory, Profile: ProfileServer}), newFixture(t)
+	require.NoError(t, hub.db.NoteOnDemandNodes())
+	photo := hub.putAttachments("order", "crew", "photo")[0]
+	tablet.putAttachments("foreign", "other", "photo")
+	_, err := hub.db.WithAccess(buildAccess("other")).Merge(MergeBatch{
+		Documents:    []Incoming{{ID: "foreign", Transfer: readTransfer(t, tablet.Handle, TransferRequest{ID: "foreign"}, nil).Data}},
+		Unobtainable: []SoughtAttachment{{"foreign", photo.SHA256, photo.Length}},
+	})
+	require.NoError(t, err)
+	requireEqual(t, "isContentMissing", hub.db.isContentMissing("foreign", photo.SHA256), true)
+	require.NoError(t, hub.db.scanReferenceLog(func(_ [32]byte, id string, _ layout.Header) error {
+		requireEqual(t, "logged document", id, "order")
+		return nil
+	}))
+}
+
 func TestRebuildWithoutTheSettingsRetainsAttachments(t *testing.T) {
-	hub, tablet, photo := rebuildWithoutOrder(t, false, layout.KindSettings)
+	hub, tablet, photo := rebuildWithoutOrder(t, rebuildLosses{settings: true, referenceLog: true})
 	hub.requireFiles(photo)
 	requireEqual(t, "Changed for a reader", copyDocument(t, tablet.Handle, hub.db.WithAccess(buildAccess("crew")), "order", false).Changed, true)
 	hub.requireContent("order", photo, "photo")
 
-	hub, _, photo = rebuildWithoutOrder(t, true, layout.KindSettings)
+	hub, _, photo = rebuildWithoutOrder(t, rebuildLosses{indexes: true, settings: true, referenceLog: true})
 	hub.requireFiles(photo)
+}
+
+func TestReferenceLogSkipsDamageAndKeepsTwoFiles(t *testing.T) {
+	hub := openFixture(t, Options{FS: vfs.NewMem(), Directory: fixtureDirectory, Profile: ProfileServer})
+	require.NoError(t, hub.db.NoteOnDemandNodes())
+	for _, id := range []string{"first", "second"} {
+		hub.putAttachments(id, "crew", id)
+		require.NoError(t, hub.db.appendReferenceLog(append([]byte{'\n'}, make([]byte, maxReferenceLogBytes)...)))
+	}
+	require.NoError(t, hub.db.appendReferenceLog([]byte("\ntorn")))
+	hub.putAttachments("third", "crew", "third")
+	var ids []string
+	require.NoError(t, hub.db.scanReferenceLog(func(_ [32]byte, id string, header layout.Header) error {
+		requireEqual(t, "Sequence of "+id, header.Sequence, hub.getPointer(id).Sequence)
+		ids = append(ids, id)
+		return nil
+	}))
+	requireEqual(t, "logged documents", strings.Join(ids, " "), "second third")
 }
