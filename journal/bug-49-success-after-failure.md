@@ -17,7 +17,11 @@ command prints. The restore fails with exit code 2.
 The restored node reports the attachment as missing, and asks its clients for it. `TestAcknowledgedLossRaisesTheAlarmAgain` expected the failure, and now expects this.
 A review found that this also excused a later loss in the same document. Only the references that a failed backup has recorded now count: `TestAcknowledgementCoversNoLaterLoss`.
 
-**Left.** `export` fails while content is missing: a stub cannot be imported, and a line without it would remove the attachment. Stock peers do not get that document, because they would delete their copy.
+**Third fix.** After a response breaks, `export` requests the rest of the page singly. It writes stubs only for a document of which the server then reports an attachment as lost or missing, names it and exits with 7.
+That needs no new parameter, and still tries every download. An unreachable bucket or upstream fails the export as before. `TestExportWritesEveryDocumentOnceDespiteLostAttachments`.
+It costs up to 1,000 requests for each such page.
+
+**Left.** `import` refuses the stub, because a line without it would remove the attachment. A listing with `attachments=true` fails. Stock peers do not get that document, because they would delete their copy.
 `TestListingWithAttachmentsOutlastsMissingContent` is expected to fail.
 
 **Attempt that was undone.** In commit 1870b8e, `export` asked for stubs with a new parameter, named them and exited with 6. A server of 0.2.0 refused the parameter, which broke the manual's rollback.

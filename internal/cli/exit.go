@@ -91,8 +91,7 @@ var errIncompleteResponse = errors.New("the response is incomplete or invalid")
 
 // explainIncompleteResponse asks the server for the cause of errIncompleteResponse, and returns any other error as it is.
 func explainIncompleteResponse(ctx context.Context, c *client.Client, err error) error {
-	// A response that is aborted before its header gives io.EOF.
-	if !errors.Is(err, errIncompleteResponse) && !errors.Is(err, io.EOF) {
+	if !isIncompleteResponse(err) {
 		return err
 	}
 	var server struct {
@@ -109,4 +108,9 @@ func explainIncompleteResponse(ctx context.Context, c *client.Client, err error)
 		return newExitError(exitUnavailable, "%w: %s", err, server.ObjectStorage.Error)
 	}
 	return &exitError{exitUnavailable, err}
+}
+
+// isIncompleteResponse includes a response that is aborted before its header, which gives io.EOF.
+func isIncompleteResponse(err error) bool {
+	return errors.Is(err, errIncompleteResponse) || errors.Is(err, io.EOF)
 }

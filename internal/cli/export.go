@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -30,7 +31,7 @@ An export is no snapshot of a database that is being written; a backup is.`,
 		Args:    validateDatabaseArguments(1, 2),
 	}, func(ctx context.Context, c *client.Client, arguments []string) error {
 		path := getArgument(arguments, 1)
-		e := exporter{client: c, database: arguments[0], diagnostics: g.command.ErrOrStderr()}
+		e := exporter{client: c, database: arguments[0], withHistory: withHistory, diagnostics: g.command.ErrOrStderr()}
 		err := writeOutput(g.command, path, func(w io.Writer) error {
 			e.output = &exportWriter{output: w}
 			export := e.exportWinners
@@ -38,66 +39,130 @@ An export is no snapshot of a database that is being written; a backup is.`,
 				export = e.exportLeaves
 			}
 			if err := export(ctx); err != nil {
-				return err
+				return explainIncompleteResponse(ctx, c, err)
 			}
 			if err := e.output.flush(0); err != nil || !withHistory {
 				return err
 			}
 			return e.exportRetentions(ctx, w)
 		})
-		if err != nil || path == "-" {
-			return err
+		if err == nil && path != "-" {
+			err = g.printResult(g.command, map[string]int{"exported": e.lineCount}, func(w io.Writer) { fmt.Fprintf(w, "Exported %d lines.\n", e.lineCount) })
 		}
-		return g.printResult(g.command, map[string]int{"exported": e.lineCount}, func(w io.Writer) { fmt.Fprintf(w, "Exported %d lines.\n", e.lineCount) })
+		if err == nil && e.lostCount > 0 {
+			return newExitError(exitCorruption, "the export has every document, but the content of %d attachments is missing or lost; their documents have stubs, which import refuses", e.lostCount)
+		}
+		return err
 	})
 	command.Flags().BoolVar(&withHistory, "history", false, "export every leaf with its revision history")
 	return command
 }
 
 type exporter struct {
-	client    *client.Client
-	database  string
-	output    *exportWriter
-	lineCount int
-	// diagnostics names the retained attachments that the server has lost.
+	client      *client.Client
+	database    string
+	output      *exportWriter
+	lineCount   int
+	withHistory bool
+	// diagnostics names the attachments that the server has lost. lostCount omits the retained ones.
 	diagnostics io.Writer
+	lostCount   int
 }
 
+// An idRow is a row of a listing, or an entry of a _bulk_get request.
+type idRow struct {
+	ID string `json:"id"`
+}
+
+func getRowIDs(rows []idRow) []string {
+	ids := make([]string, len(rows))
+	for index, row := range rows {
+		ids[index] = row.ID
+	}
+	return ids
+}
+
+const exportPageLength = 1000
+
+func (e *exporter) writeLine(text []byte) error {
+	e.lineCount++
+	return e.output.add(text)
+}
+
+func (e *exporter) buildWinnersPath(includesData bool) string {
+	return fmt.Sprintf("%s?include_docs=true&conflicts=true&attachments=%t", client.JoinPath(e.database, "_all_docs"), includesData)
+}
+
+// exportWinners reads one response, and continues in pages if that breaks.
 func (e *exporter) exportWinners(ctx context.Context) error {
-	path := client.JoinPath(e.database, "_all_docs") + "?include_docs=true&conflicts=true&attachments=true"
-	return e.copyDocuments(ctx, http.MethodGet, path, nil, "doc")
+	var lastKey []byte
+	if err := e.copyDocuments(ctx, http.MethodGet, e.buildWinnersPath(true), nil, "doc", func(text []byte) error {
+		lastKey = append(lastKey[:0], getLeafKey(text)...)
+		return e.writeLine(text)
+	}); !mayBeLostContent(err) {
+		return err
+	}
+	lastID, err := decodeLeafID(lastKey)
+	if err != nil {
+		return err
+	}
+	for {
+		var page struct {
+			Rows []idRow `json:"rows"`
+		}
+		startKey, _ := json.Marshal(lastID) // It was decoded from JSON.
+		path := fmt.Sprintf("%s?limit=%d&startkey=%s", client.JoinPath(e.database, "_all_docs"), exportPageLength, url.QueryEscape(string(startKey)))
+		if err := e.client.DoJSON(ctx, http.MethodGet, path, nil, &page); err != nil {
+			return fmt.Errorf("%w after %d lines: %w", errIncompleteResponse, e.lineCount, err)
+		}
+		ids := slices.DeleteFunc(getRowIDs(page.Rows), func(id string) bool { return id == lastID })
+		if len(ids) == 0 {
+			return nil
+		} else if err := e.exportPage(ctx, ids, e.readWinners); err != nil {
+			return err
+		}
+		lastID = ids[len(ids)-1]
+	}
+}
+
+func (e *exporter) readWinners(ctx context.Context, ids []string, includesData bool, visit func([]byte) error) error {
+	request, _ := json.Marshal(map[string]any{"keys": ids}) // They were decoded from JSON.
+	return e.copyDocuments(ctx, http.MethodPost, e.buildWinnersPath(includesData), request, "doc", visit)
 }
 
 func (e *exporter) exportLeaves(ctx context.Context) error {
-	const pageLength = 1000
 	for since := "0"; ; {
 		var page struct {
-			Results []struct {
-				ID string `json:"id"`
-			} `json:"results"`
-			LastSequence string `json:"last_seq"`
+			Results      []idRow `json:"results"`
+			LastSequence string  `json:"last_seq"`
 		}
-		path := fmt.Sprintf("%s?limit=%d&since=%s", client.JoinPath(e.database, "_changes"), pageLength, url.QueryEscape(since))
+		path := fmt.Sprintf("%s?limit=%d&since=%s", client.JoinPath(e.database, "_changes"), exportPageLength, url.QueryEscape(since))
 		if err := e.client.DoJSON(ctx, http.MethodGet, path, nil, &page); err != nil {
 			return err
 		}
-		request, err := json.Marshal(map[string]any{"docs": page.Results})
-		if err == nil {
-			err = e.copyDocuments(ctx, http.MethodPost, client.JoinPath(e.database, "_bulk_get")+"?revs=true&routing=true&attachments=true", request, "ok")
-		}
-		if err != nil || len(page.Results) < pageLength {
+		if err := e.exportPage(ctx, getRowIDs(page.Results), e.readLeaves); err != nil || len(page.Results) < exportPageLength {
 			return err
 		}
 		since = page.LastSequence
 	}
 }
 
-// copyDocuments streams a response and writes each value of the member documentName as a line.
+func (e *exporter) readLeaves(ctx context.Context, ids []string, includesData bool, visit func([]byte) error) error {
+	entries := make([]idRow, len(ids))
+	for index, id := range ids {
+		entries[index].ID = id
+	}
+	request, _ := json.Marshal(map[string]any{"docs": entries}) // They were decoded from JSON.
+	path := fmt.Sprintf("%s?revs=true&routing=true&attachments=%t", client.JoinPath(e.database, "_bulk_get"), includesData)
+	return e.copyDocuments(ctx, http.MethodPost, path, request, "ok", visit)
+}
+
+// copyDocuments streams a response and calls visit with each value of the member documentName.
 // It fails on a row with an error other than not_found, which is a document dropped meanwhile.
-func (e *exporter) copyDocuments(ctx context.Context, method, path string, request []byte, documentName string) error {
+func (e *exporter) copyDocuments(ctx context.Context, method, path string, request []byte, documentName string, visit func([]byte) error) error {
 	response, err := e.client.Do(ctx, method, path, "application/json", bytes.NewReader(request))
 	if err != nil {
-		return explainIncompleteResponse(ctx, e.client, err)
+		return err
 	}
 	defer response.Body.Close()
 	// The server has checked for duplicate names; doing so again doubles the cost.
@@ -107,7 +172,7 @@ func (e *exporter) copyDocuments(ctx context.Context, method, path string, reque
 		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
-			return explainIncompleteResponse(ctx, e.client, fmt.Errorf("%w after %d lines: %w", errIncompleteResponse, e.lineCount, err))
+			return fmt.Errorf("%w after %d lines: %w", errIncompleteResponse, e.lineCount, err)
 		}
 		if kind, length := decoder.StackIndex(decoder.StackDepth()); kind != '{' || length%2 == 0 {
 			continue // not a member name
@@ -116,18 +181,16 @@ func (e *exporter) copyDocuments(ctx context.Context, method, path string, reque
 		case name == documentName:
 			value, err := decoder.ReadValue()
 			if err != nil {
-				return explainIncompleteResponse(ctx, e.client, fmt.Errorf("%w after %d lines: %w", errIncompleteResponse, e.lineCount, err))
+				return fmt.Errorf("%w after %d lines: %w", errIncompleteResponse, e.lineCount, err)
 			}
 			if value.Kind() == '{' {
-				e.lineCount++
-				if err := e.output.add(value); err != nil {
+				if err := visit(value); err != nil {
 					return err
 				}
 			}
 		case name == "error" && decoder.PeekKind() == '"':
 			if kind, err := decoder.ReadToken(); err != nil || kind.String() != "not_found" {
-				return explainIncompleteResponse(ctx, e.client,
-					errors.Join(fmt.Errorf("%w: the server could not read a document after %d lines: %s", errIncompleteResponse, e.lineCount, kind), err))
+				return errors.Join(fmt.Errorf("%w: the server could not read a document after %d lines: %s", errIncompleteResponse, e.lineCount, kind), err)
 			}
 		}
 	}

@@ -1,0 +1,49 @@
+package e2e
+
+import (
+	"crypto/sha256"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/portmere/coppice/test/require"
+)
+
+func TestExportWritesEveryDocumentOnceDespiteLostAttachments(t *testing.T) {
+	t.Parallel()
+	const documentCount = 1100
+	hub := startHub(t)
+	buildPhoto := func(index int) []byte { return []byte(strings.Repeat(fmt.Sprint(index, " "), 50_000)) }
+	var input strings.Builder
+	for index := range documentCount {
+		attachments := ""
+		if index%350 < 2 {
+			attachments = fmt.Sprintf(`,"_attachments":{"a/b.jpg":{"data":%q}}`, base64.StdEncoding.EncodeToString(buildPhoto(index)))
+		}
+		fmt.Fprintf(&input, `{"_id":"order/\"%04d"%s}`+"\n", index, attachments)
+	}
+	runOnNode(t, hub, 0, "import", database, writeTemporaryFile(t, input.String()))
+	for _, index := range []int{1, 351, 1050} {
+		paths, err := filepath.Glob(filepath.Join(hub.Config.Data, "blobs", "*", "??", fmt.Sprintf("%x", sha256.Sum256(buildPhoto(index)))))
+		require.NoError(t, errors.Join(err, os.Remove(paths[0])))
+	}
+	for _, flag := range []string{"--history=false", "--history"} {
+		path := filepath.Join(t.TempDir(), "export")
+		runOnNode(t, hub, 7, "export", database, path, flag)
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		text := string(content)
+		for index := range documentCount {
+			if count := strings.Count(text, fmt.Sprintf(`{"_id":"order/\"%04d"`, index)); count != 1 {
+				t.Fatalf("export %s has %d lines of document %d, expected 1", flag, count, index)
+			}
+		}
+		if stubCount, dataCount := strings.Count(text, `"stub":true`), strings.Count(text, `"data":`); stubCount != 3 || dataCount != 5 {
+			t.Errorf("export %s has %d stubs and %d attachments with data, expected 3 and 5", flag, stubCount, dataCount)
+		}
+	}
+}
