@@ -19,3 +19,6 @@ A hub that moves, or returns to any snapshot, never deletes its earlier objects.
 
 **Left.** The clone has the original's host name and path, and the original is stopped at the snapshot, or killed or cut off before its next renewal. The clone's disk and the bucket are then exactly those of a hub that has stopped or crashed,
 so the only remedy is to leak every object at each restart. `TestCloneInTheSameLocationSparesAnOriginalThatIsCutOff` is expected to fail.
+
+**Attempt that failed.** Making every start a new uploader passes that test. But a hub whose 20 photos were replaced between each of five restarts kept 100 objects instead of 20, and nothing would ever delete the rest.
+A hub that restarts more often than it replaces a photo would delete nothing at all. The change was not kept.

@@ -20,3 +20,6 @@ Beyond 1,024 missing attachments, findings last until they are acknowledged.
 so they could only keep silent about a real loss, or stall the edit, which was bug 10. A seed in which a tablet leaves a depot that stays cut off can therefore still fail the checker.
 So can one in which a depot forwards a document that it may not read, such as 130008160: it must hold the leaf, may not get the content, and answers 503 until it has dropped the document. It raises no alarm.
 `TestUnreachableHolderCausesNoAlarm` is expected to fail, and seed 134000797 shows that case.
+
+**Attempt that failed.** Delaying the alarm for as long as a holder may be offline, 30 days, passes that test. The hub was then equally silent about a photo that was really gone
+(`TestOfflineEditArrivesAfterItsAttachmentHasExpired`), during the weeks in which a backup could still have it. The change was not kept.

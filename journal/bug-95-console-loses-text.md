@@ -13,6 +13,6 @@
 **Test.** `TestConsoleResolution`.
 
 **Left.** Leaves with more than 1,000 attachments between them can be resolved only by discarding some: those that the body does not list.
-A revision above the limit could not be edited or sent to older nodes, and a resolution in several parts is a new operation. Neither was built: with a higher limit, a resolution that is now refused at once
-would be acknowledged on a tablet and then refused by every hub of an earlier release.
+A revision above the limit could not be edited or sent to older nodes, and a resolution in several parts is a new operation.
+A limit of 4,000 was tried. A tablet then acknowledged a resolution with 1,002 attachments, which its hub of 0.3.0 refused, so the edit was stranded. Two leaves can also exceed any higher limit.
 `TestResolutionOfLeavesWithMoreAttachmentsThanOneRevisionHolds` is expected to fail.
