@@ -9,6 +9,6 @@ The check downloads it again and measures 3 s later, so the run never converged.
 **Fix.** A manual link keeps the report of each upstream until its next session, and resumes it when that server answers with the same epoch. If the latest report frees too little,
 it asks the other servers to confirm theirs. One shared set of confirmations would be unsafe: the report of one server does not show that another has been restored, which is how bug 1 lost photos.
 
-**Test.** `TestManualLinkEvictsAnEarlierDownloadAfterAFailover`, `TestDownloadFromAnEarlierUpstreamIsEvictedOnlyOnItsCurrentReport`.
+**Test.** `TestManualLinkEvictsAnEarlierDownloadAfterAFailover`, `TestDownloadFromAnEarlierUpstreamIsEvictedOnlyOnItsCurrentReport`. The seed passes with the checker unchanged.
 
 **Cost.** One more request for each earlier upstream while the budget is exceeded. On a full disk, a write may wait 11 s for each that is silent.
