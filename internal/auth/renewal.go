@@ -38,6 +38,20 @@ func (a *Authenticator) Renew(ctx context.Context, principal *Principal) (Issued
 	return signToken(a.signingKeys[0], *current, current.getLifetime())
 }
 
+// RenewOwnToken is Renew for the token with which this hub connects to its peers, which may have expired. It must not be a client's.
+func (a *Authenticator) RenewOwnToken(ctx context.Context, token string) (IssuedCredential, error) {
+	if err := a.replica.refresh(); err != nil {
+		return IssuedCredential{}, err
+	}
+	current, err := a.verifySignature(token)
+	if err != nil {
+		return IssuedCredential{}, err
+	}
+	now := time.Now()
+	current.IssuedAt, current.ExpiresAt = jwt.NewNumericDate(now), jwt.NewNumericDate(now.Add(current.getLifetime()))
+	return a.Renew(ctx, &Principal{claims: current})
+}
+
 // forwardToHub calls forward with the token of a client whose request to path only a hub can answer.
 func (a *Authenticator) forwardToHub(path string, client *claims, forward func(token string) error) error {
 	// Depots may be each other's upstreams; a request that comes back is not forwarded again.

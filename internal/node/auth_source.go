@@ -73,6 +73,7 @@ func (n *Node) SetAuthenticator(authenticator *auth.Authenticator) {
 	}
 	n.supersedeLostUsers()
 	n.CheckDepotReports()
+	n.requestPeerTokenRenewals()
 }
 
 // chooseAuthSource returns the link marked AuthSource. Without one, it prefers a link that is

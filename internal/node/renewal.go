@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -112,12 +113,18 @@ func (l *link) renewOwnToken(ctx context.Context, token string, renewalTime time
 	if authenticator == nil || l.node.options.Role != RoleHub || len(l.settings.Peers) == 0 || time.Since(renewalTime) < renewalTime.Sub(auth.GetIssueTime(token))/2 {
 		return ""
 	}
-	principal, err := authenticator.VerifyToken(token)
-	if err != nil {
-		return ""
-	}
-	issued, _ := authenticator.Renew(ctx, principal)
+	issued, _ := authenticator.RenewOwnToken(ctx, token)
 	return issued.Token
+}
+
+// requestPeerTokenRenewals checks the tokens of a hub's peer links at once. Such a token has aged without
+// a renewal if the hub was stopped, or had no peer.
+func (n *Node) requestPeerTokenRenewals() {
+	for _, settings := range n.Links() {
+		if l := n.getLink(settings.Database); l != nil && len(settings.Peers) > 0 {
+			notify.Send(l.connections)
+		}
+	}
 }
 
 // saveToken runs after every check for a renewal, so it repeats an attempt that failed or crashed.
