@@ -16,3 +16,4 @@
 
 **Left.** A token that was issued, not renewed, with a lost key that a restore generated. Nothing that the hub trusts has signed that key, so accepting it from a depot would let a depot issue tokens (`TestTokenThatWasIssuedBetweenTwoRestoresStaysValid`).
 Nor does a later key return once a depot of 0.3.0 has reported the revocation of its endorser, since the endorser's thief could have signed it (`TestLaterKeyReturnsAfterAnEarlierDepotReportedItsEndorserRevoked`).
+Accepting a revoked endorser was run: that test passed, and `TestHubAcceptsOnlyAKeyThatAnUnrevokedOneHasEndorsed` failed. A refused token can be issued again, so the refusal stays.

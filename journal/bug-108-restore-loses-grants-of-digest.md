@@ -13,3 +13,4 @@
 **Cost.** Each depot reads all credential records once after a restore.
 
 **Left.** Without an upgraded depot that holds the record, the grants exist nowhere, and the credential must be issued again (`TestTokenWithLongGrantsOutlastsARestoreWithoutADepot`).
+A token limit of 400 KiB, which lists all grants, was run and passed that test. It was rejected: every request would carry them in a header, past the limits of proxies and of 0.3.0 servers.

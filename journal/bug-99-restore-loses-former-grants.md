@@ -15,5 +15,7 @@ Taking the restored record's grants as the former ones was rejected: it misses a
 
 **Second fix.** A token has a digest of larger former grants, and the hub finds them in the restored record (`TestRestoredHubKeepsLongFormerGrantsOfItsBackup`).
 
-**Left.** Tokens of 0.3.0 or earlier, and larger former grants that were also issued after the backup (`TestRestoredHubKeepsLongFormerGrantsThatFollowedItsBackup`):
+**Third fix.** A depot's first report after a loss also returns larger former grants, which that digest verifies (`TestRestoredHubGetsLongFormerGrantsFromADepot`).
+
+**Left.** Tokens of 0.3.0 or earlier, and larger former grants that followed the backup if no depot has returned them before the token's first request (`TestRestoredHubKeepsLongFormerGrantsThatFollowedItsBackup`):
 grant the former channels again. The script's `_replicate` still copies no hidden document.

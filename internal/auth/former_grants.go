@@ -71,17 +71,30 @@ func limitFormerGrants(former []formerGrants) (limited []formerGrants) {
 	return limited
 }
 
-// resolveFormerGrants replaces each digest in former with the grants that r has or had, and omits the others.
-func (r credentialRecord) resolveFormerGrants(former []formerGrants) (resolved []formerGrants) {
-	known := append([]formerGrants{{Grants: r.Grants}}, r.FormerGrants...)
+// findByDigest returns the grants with digest that r has or had.
+func (r credentialRecord) findByDigest(digest string) (grants Grants, isFound bool) {
+	if digest != "" {
+		for _, known := range append([]formerGrants{{Grants: r.Grants}}, r.FormerGrants...) {
+			if known.Grants.computeDigest() == digest {
+				return known.Grants, true
+			}
+		}
+	}
+	return nil, false
+}
+
+// resolveFormerGrants replaces each digest in former with the result of findGrants, and omits those without one.
+func (a *Authenticator) resolveFormerGrants(name string, former []formerGrants) (resolved []formerGrants, err error) {
 	for _, f := range former {
 		if f.Digest == "" {
 			resolved = append(resolved, f)
-		} else if index := slices.IndexFunc(known, func(k formerGrants) bool { return k.Grants.computeDigest() == f.Digest }); index >= 0 {
-			resolved = append(resolved, formerGrants{Grants: known[index].Grants, ReplacedAt: f.ReplacedAt})
+		} else if grants, isFound, err := a.findGrants(name, f.Digest); err != nil {
+			return nil, err
+		} else if isFound {
+			resolved = append(resolved, formerGrants{Grants: grants, ReplacedAt: f.ReplacedAt})
 		}
 	}
-	return resolved
+	return resolved, nil
 }
 
 // FormerAccess is what a replaced credential could do in one database.

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -57,10 +58,14 @@ func (a *Authenticator) writeMissingCredential(principal *Principal) error {
 	if err != nil || previous.credential.value.EnrolledAt >= token.EnrolledAt {
 		return err
 	}
+	former, err := a.resolveFormerGrants(token.Subject, token.FormerGrants)
+	if err != nil {
+		return err
+	}
 	var batch recordBatch
 	addUpdate(&batch, previous.credential, credentialRecord{
 		Role: token.Role, Grants: principal.grants, EnrolledAt: token.EnrolledAt, IssuerKeyID: token.keyID,
-		FormerGrants: previous.credential.value.resolveFormerGrants(token.FormerGrants),
+		FormerGrants: former,
 	})
 	if previous.credential.exists() && previous.revocation.value.EnrolledBefore < token.EnrolledAt {
 		addUpdate(&batch, previous.revocation, revocationRecord{EnrolledBefore: token.EnrolledAt})
@@ -72,8 +77,7 @@ func (a *Authenticator) writeMissingCredential(principal *Principal) error {
 // findGrants returns the grants with digest from the record of the credential name, or from those that depots have returned.
 func (a *Authenticator) findGrants(name, digest string) (grants Grants, isFound bool, err error) {
 	stored, err := a.readCredential(name)
-	if grants = stored.Grants; err == nil && grants.computeDigest() != digest && a.lossTime.Load() > 0 {
-		grants = nil
+	if grants, isFound = stored.findByDigest(digest); err == nil && !isFound && a.lossTime.Load() > 0 {
 		_, err = a.replica.handle.Load().Database().DecodeMetadata(returnedGrantsPrefix+digest, &grants)
 	}
 	return grants, err == nil && grants.computeDigest() == digest, err
@@ -82,7 +86,8 @@ func (a *Authenticator) findGrants(name, digest string) (grants Grants, isFound 
 // ListMissingGrants returns the names of page.GrantDigests whose grants this hub lacks.
 func (a *Authenticator) ListMissingGrants(page SignedRevocationPage) (names []string, err error) {
 	for _, name := range slices.Sorted(maps.Keys(page.GrantDigests)) {
-		if _, isFound, err := a.findGrants(name, page.GrantDigests[name]); err != nil {
+		credentialName, _, _ := strings.Cut(name, " ")
+		if _, isFound, err := a.findGrants(credentialName, page.GrantDigests[name]); err != nil {
 			return nil, err
 		} else if !isFound {
 			names = append(names, name)
@@ -143,11 +148,17 @@ func (a *Authenticator) listUserVersions(isIncluded func(leaf userLeaves) bool) 
 }
 
 // listLongGrants returns, by the name of their credential, the grants that a token may have as a digest.
+// The key of former grants adds a space and their digest.
 func (a *Authenticator) listLongGrants() (map[string]Grants, error) {
 	byName := map[string]Grants{}
 	return byName, listRecords(a.replica.handle.Load(), credentialPrefix, func(name string, stored credentialRecord) {
 		if len(stored.Grants.encode()) >= minDigestGrantBytes {
 			byName[name] = stored.Grants
+		}
+		for _, former := range limitFormerGrants(stored.FormerGrants) {
+			if grants, isFound := stored.findByDigest(former.Digest); isFound {
+				byName[name+" "+former.Digest] = grants
+			}
 		}
 	})
 }

@@ -17,14 +17,18 @@ func listCustomerChannels(count int) (channels []string) {
 	return channels
 }
 
-func checkLongFormerGrants(t *testing.T, areInBackup bool) {
-	runAuthScenario(t, 1, func(t *testing.T, f *authFleet, _ *authServer) {
+func checkLongFormerGrants(t *testing.T, areInBackup, hasDepot bool) {
+	runAuthScenario(t, 1, func(t *testing.T, f *authFleet, depot *authServer) {
 		hub, channels := f.hubs[0], listCustomerChannels(500)
+		if !hasDepot {
+			depot.losePower()
+		}
 		hub.takeBackup()
 		if hub.replaceCredential(t, "moved", 0, channels...); areInBackup {
 			hub.takeBackup()
 		}
 		token := hub.replaceCredential(t, "moved", 0, "crew-1")
+		time.Sleep(quietTime)
 		hub.restoreBackup()
 		hub.requireReply(t, token, "GET /orders", http.StatusOK, "")
 		principal, err := hub.process.authenticator.VerifyToken(token)
@@ -36,11 +40,17 @@ func checkLongFormerGrants(t *testing.T, areInBackup bool) {
 	})
 }
 
-func TestRestoredHubKeepsLongFormerGrantsOfItsBackup(t *testing.T) { checkLongFormerGrants(t, true) }
+func TestRestoredHubKeepsLongFormerGrantsOfItsBackup(t *testing.T) {
+	checkLongFormerGrants(t, true, false)
+}
+
+func TestRestoredHubGetsLongFormerGrantsFromADepot(t *testing.T) {
+	checkLongFormerGrants(t, false, true)
+}
 
 func TestRestoredHubKeepsLongFormerGrantsThatFollowedItsBackup(t *testing.T) {
 	knownbug.ExpectFailure(t, 99, "the credential has 0 former grants")
-	checkLongFormerGrants(t, false)
+	checkLongFormerGrants(t, false, false)
 }
 
 func TestTokenThatWasIssuedBetweenTwoRestoresStaysValid(t *testing.T) {
