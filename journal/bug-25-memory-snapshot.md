@@ -8,15 +8,18 @@ merge deletes the confirmed edit of the first.
 **Fix.** In part. The one sign of the return is that the wall clock is set forward while the monotonic clock is not. A hub or depot tests for a step
 of over 5 s every second and before each commit. It then reseeds its ids and reopens its store, so its peers see an old disk.
 
-**Attempts.** Until the clock is set, both runs have the same memory and disk, so only fresh entropy in every edit could tell them apart. A writer id
-for each edit would grow the version vector without a bound, and was rejected.
+**Second fix.** A tablet under `coppice serve` on Linux does the same against `CLOCK_BOOTTIME`, which counts a suspension (`TestTabletStartsAnEpochWhenItsClockIsSetButNotAfterASuspension`). No real clock was set.
 
-A node could also keep a leaf with its own dot that is neither on its paths nor in its fingerprints. That was rejected on paper: the hub usually merges first, and an evicted
-fingerprint would cause a false conflict without any fault.
+**Attempts.** Until the clock is set, both runs have the same memory and disk. Two fixes were written and run.
+
+- A merge kept each covered leaf that is neither on a path nor in the node's fingerprints. The open test then passed, but 9 of 60 simulation seeds failed with a wrongly kept leaf,
+  without any snapshot: a node has no fingerprint of what only the sender has pruned.
+- Each transaction drew a new writer id. The open test still failed, since the snapshot holds the generator too, unless the kernel reseeds it. A delta grew from under 100 bytes to 111 after a few
+  edits, the version vector gained an entry with every edit, and `TestResolutionThatAStockPeerRepeatsIsNoDeleteConflict` got a false delete conflict.
 
 **Tests.** `TestRevertedProcessWhoseClockIsSetLosesNoEdit`. `TestRevertedProcessWhoseClockIsNotSetLosesNoEdit` is expected to fail. No virtual machine
 was used.
 
-**Cost.** A server also reopens after a suspension or any other such step, and a write at that instant gets 503.
+**Cost.** A node also reopens after any other such step, and a server after a suspension, and a write at that instant gets 503.
 
-**Left.** Edits between the return and the setting of the clock, and tablets, where each suspension would look the same.
+**Left.** Edits between the return and the setting of the clock, and tablets that use the Go or mobile API or another system.

@@ -83,9 +83,7 @@ func Run(ctx context.Context, settings config.Config, version string, logOutput 
 		return fmt.Errorf("open data directory %s: %w", settings.Data, err)
 	}
 	defer func() { err = errors.Join(err, n.Close()) }()
-	if n.Role() != node.RoleTablet { // Each suspension of a tablet would look like a return to a memory snapshot.
-		n.Store().WatchClock(store.ReadClockOffset)
-	}
+	watchClock(n, store.ReadClockOffset, store.ReadBootClockOffset)
 	if err := n.Store().RetryAfterReopen(func() error { return EnsureDatabases(n, settings) }); err != nil {
 		return err
 	}
@@ -223,4 +221,12 @@ func formatServerURL(settings config.Config, bound *net.TCPAddr) string {
 		serverURL.Scheme = "https"
 	}
 	return serverURL.String()
+}
+
+// watchClock makes n notice a return to a memory snapshot. A tablet uses readBootOffset, in which its frequent suspensions cause no step.
+func watchClock(n *node.Node, readOffset, readBootOffset func() time.Duration) {
+	if n.Role() == node.RoleTablet {
+		readOffset = readBootOffset
+	}
+	n.Store().WatchClock(readOffset)
 }
