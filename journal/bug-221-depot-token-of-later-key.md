@@ -1,4 +1,4 @@
-# Bug 221: a depot cannot return the key of its own token (open)
+# Bug 221: a depot cannot return the key of its own token
 
 **Found by** the tester of the second fix of [bug 107](bug-107-restore-loses-key-of-renewal.md).
 
@@ -6,9 +6,15 @@
 
 **Cause.** Only a server with a valid token may return keys.
 
-**Why it is open.** Two fixes were rejected in design. If a token could bring its own chain of keys, the thief of a key that was revoked after the backup could bring that key back and
-sign an admin's token, since the hub cannot tell the thief from a depot. Falling back to the replaced token would need depots to keep using a token that the operator has withdrawn, and a new depot has none.
+**Fix.** A depot keeps, for each hub, the last token of each of four signing keys that this hub has accepted. If the hub lacks the current key, the depot sends its report
+with an earlier token, which the restore has made valid again. That report returns the keys, and also the revocation of that token, which is moved to its last page.
+The hub's rules are unchanged, and the earlier token is used for nothing else. Real processes recovered in 15 s with one hub and in 18 s with two.
 
-**Avoiding it.** Take a backup after each rotation. After a restore, issue a new token to one depot, which then returns the keys of the others.
+**Rejected.** If a token could bring its own chain of keys, the thief of a key that was revoked after the backup could bring that key back and sign an admin's token.
 
-**Test.** `TestRestoredHubAdmitsADepotWhoseTokenHasALaterKey`, expected to fail.
+**Test.** `TestRestoredHubAdmitsADepotWhoseTokenHasALaterKey`.
+
+**Cost.** A depot's disk holds up to three earlier tokens for each hub.
+
+**Left.** No depot may have such a token: all are new or have lost their disks, or the tokens of their last connections have expired (`TestRestoredHubAdmitsANewDepotWhoseTokenHasALaterKey`).
+The hub then cannot tell a depot from that thief. Issue a new token to one depot, which returns the keys of the others.

@@ -12,6 +12,11 @@ only hub raises the damage alarm above 30 days, and a copy with a bucket above `
 
 **Cost.** The alarm is also raised if nothing was dropped in that time.
 
-**Left.** The loss itself (`TestOldBackupOfTheOnlyHubGetsADroppedEditBack`). For any finite retention there is an older backup, and without a limit a former crew keeps
-a document for good. Dropping only what a backup covers does not help, because the operator can restore an earlier one.
-A backup of formats 1 to 3 has no time. A volume snapshot is not recognized as a copy; there, a missing object raises the alarm when it is read or checked.
+**Second fix.** The record of the copy marker keeps the longest downtime that ended in the day before the latest start. Once a source or a depot reports the disk as old ([bug 34](bug-34-incomplete-disks-serve.md)), the start of
+that downtime is the time of the volume snapshot, and the same limits apply (`TestReportedRollbackAfterALongDowntimeRaisesTheAlarm`). A long stop alone raises no alarm.
+A backup of formats 1 to 3 is dated by its file (`TestOldBackupOfTheReleaseRaisesTheAlarm`).
+
+**Attempt.** Without the expiry the open test passed, and `TestOwnEditsOutlastARestoreOfTheSingleHub` failed: a former crew's tablet kept the order for good.
+
+**Left.** The loss itself (`TestOldBackupOfTheOnlyHubGetsADroppedEditBack`). For any finite retention there is an older backup. Dropping only what a backup covers does not help, because the operator can restore an earlier one.
+No alarm is raised for the volume snapshot of an only hub without an upgraded depot, or for an earlier release's backup that is piped or was copied without its time.

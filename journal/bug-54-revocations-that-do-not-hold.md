@@ -20,4 +20,8 @@ A signature would add nothing, since a modified peer receives the dialling hub's
 its predecessor's signature, and a depot returns the keys that the hub lacks with the revocations ([bug 219](bug-219-stale-depot-returns-revoked-key.md)). That gives the thief of a key nothing new, since it can sign a hub's token.
 `TestHubOnAVolumeSnapshotGetsItsLaterKeysFromADepot` and `TestHubAcceptsOnlyAKeyThatAnUnrevokedOneHasEndorsed` show it. It costs 19 bytes for each key in the hub's digest.
 
+**Attempt.** With a hub that believes every revocation whose signer it lacks, the open test of the snapshot passed. But `TestHubIgnoresSignedRevocationsThatNoValidKeySigned`
+showed a depot revoking a valid credential at will. No rule separates the two: the hub holds no key that has signed anything about the later one. A depot now
+reports the snapshot itself ([bug 34](bug-34-incomplete-disks-serve.md)), but cannot prove it, so that report unlocks nothing.
+
 **Left.** A peer of 0.3.0 or earlier with a replaced token is not recognized. The chain ends at a key that the hub knows to be revoked, or that was generated by a restore after the snapshot, or by 0.3.0 or earlier (`TestHubOnAVolumeSnapshotFollowsARevocationAfterALaterRestore`).

@@ -76,6 +76,13 @@ func IsAlternativeOf(candidate, token string) bool {
 	return isOtherValid && isValid && other.Subject == parsed.Subject && other.EnrolledAt == parsed.EnrolledAt && other.keyID != parsed.keyID
 }
 
+// HaveSameSigningKey is false if either token is malformed.
+func HaveSameSigningKey(token, otherToken string) bool {
+	other, isOtherValid := parseUnverified(otherToken)
+	parsed, isValid := parseUnverified(token)
+	return isOtherValid && isValid && other.keyID == parsed.keyID
+}
+
 // maxDescribedKeyCount keeps the result of describeRevokedKeys within the part of a refusal that a hub retains.
 const maxDescribedKeyCount = 4
 

@@ -47,7 +47,7 @@ type SignedRevocationPage struct {
 	// The remaining fields answer a LossTime. Users follows all signed revocations, and AreUsersFinal accompanies IsLast.
 	Users         []UserVersion `json:"users,omitempty"`
 	AreUsersFinal bool          `json:"users_final,omitzero"`
-	// GrantDigests describes long grants by the name of their credential, and Grants is one that the hub lacks.
+	// GrantDigests describes long grants by the keys of listLongGrants, and Grants is one that the hub lacks.
 	GrantDigests map[string]string `json:"grant_digests,omitempty"`
 	Grants       Grants            `json:"grants,omitempty"`
 }
@@ -175,7 +175,11 @@ func (a *Authenticator) ReturnSignedRevocations(ctx context.Context, client *htt
 	if len(hub.KeyIDs) > 0 {
 		keys = a.replica.listEndorsedKeys(hub.KeyIDs)
 	}
-	for remaining := a.replica.signedRevocations.listDifferent(hub.Digest); ; {
+	remaining := a.replica.signedRevocations.listDifferent(hub.Digest)
+	if token, isToken := parseUnverified(strings.TrimPrefix(header.Get("Authorization"), "Bearer ")); isToken {
+		moveBeforeKeys(remaining, revocationPrefix+token.Subject) // The hub may refuse any page that follows it.
+	}
+	for {
 		// The first page is the short one, so that the revocations of keys, which end the chain, share the last.
 		count := (len(remaining)-1)%maxPageSignedRevocations + 1
 		isFinal := count == len(remaining)
@@ -194,6 +198,15 @@ func (a *Authenticator) ReturnSignedRevocations(ctx context.Context, client *htt
 		}
 	}
 	return a.sendOwnUsers(hub.Writer, sendPage)
+}
+
+// moveBeforeKeys moves the revocation of recordID behind all others of a listDifferent except those of keys.
+func moveBeforeKeys(signedRevocations []SignedRevocation, recordID string) {
+	for index := 1; index < len(signedRevocations) && !strings.HasPrefix(signedRevocations[index].RecordID, keyPrefix); index++ {
+		if signedRevocations[index-1].RecordID == recordID {
+			signedRevocations[index-1], signedRevocations[index] = signedRevocations[index], signedRevocations[index-1]
+		}
+	}
 }
 
 // sendOwnUsers sends the versions of users that the hub named writer wrote, unless writer is empty.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -130,6 +131,13 @@ To inspect old data instead, pass --detach.`,
 		defer context.AfterFunc(g.command.Context(), func() { input.Close() })()
 		// The log tells of a backup that is too old.
 		options.RestoresDetached, options.Logger = detaches, server.NewLogger(config.Log{Level: "error"}, g.command.ErrOrStderr())
+		if file, isFile := input.(*os.File); isFile {
+			info, err := file.Stat()
+			if err != nil {
+				return err
+			}
+			options.BackupFileTime = info.ModTime()
+		}
 		if err := store.Restore(input, options); err != nil {
 			return fmt.Errorf("restore into %s: %w", options.Directory, err)
 		}

@@ -114,6 +114,7 @@ var routeInputs = map[string]routeInput{
 	"POST /{db}/_channel_history": bodyInput,
 	"POST /{db}/_resolve/{id}":    bodyInput,
 	"GET /{db}/_attachment":       {parameters: parameterTypes{"id": textType, "sha256": textType, "length": integerType, "offset": integerType, "channel": textType, "retained_after": textType, "report": integerType, "known": textType, "peer": textType, "forward": newEnumType("true", "false")}},
+	"POST /{db}/_rollback_report": {parameters: parameterTypes{"epoch": textType}},
 	"PUT /{db}/_retained":         {parameters: parameterTypes{"key": textType, "time": integerType}, readsBody: true},
 	"PUT /{db}/_pins/{id}":        {parameters: parameterTypes{"attachment": textType}},
 	"DELETE /{db}/_pins/{id}":     {parameters: parameterTypes{"attachment": textType}},

@@ -116,6 +116,7 @@ func ListRoutes() []Route {
 		{get, "/{db}/_sync", database, bind((*syncHandler).acceptSync), requireExisting},
 		{post, "/{db}/_sync", admin, bind((*syncHandler).postSync), requireExisting},
 		{get, "/{db}/_attachment", database, bind((*syncHandler).serveAttachment), requireReady},
+		{post, "/{db}/_rollback_report", database, bind((*credentialHandler).postRollback), requireExisting},
 		{put, "/{db}/_retained", admin, bind((*syncHandler).putRetention), requireReady},
 		{get, "/{db}/_pins", admin, bind((*syncHandler).listPins), requireExisting},
 		{put, "/{db}/_pins/{id}", admin, bind((*syncHandler).setPin), requireExisting},

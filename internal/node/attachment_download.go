@@ -231,11 +231,15 @@ func (d *download) requestContent(ctx context.Context, serverURL string, offset 
 }
 
 func (l *link) sendAttachmentRequest(ctx context.Context, serverURL string, query url.Values) (*http.Response, error) {
+	return l.sendDatabaseRequest(ctx, http.MethodGet, serverURL, "_attachment", query)
+}
+
+func (l *link) sendDatabaseRequest(ctx context.Context, method, serverURL, endpoint string, query url.Values) (*http.Response, error) {
 	baseURL, header, err := remote.SplitCredentials(serverURL, buildTokenHeader(l.getToken()))
 	if err != nil {
 		return nil, err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, baseURL+"/"+remote.EscapeSegment(l.settings.Database)+"/_attachment?"+query.Encode(), nil)
+	request, err := http.NewRequestWithContext(ctx, method, baseURL+"/"+remote.EscapeSegment(l.settings.Database)+"/"+endpoint+"?"+query.Encode(), nil)
 	if err != nil {
 		return nil, err
 	}

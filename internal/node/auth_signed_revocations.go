@@ -6,14 +6,22 @@ import (
 	"slices"
 	"time"
 
+	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/backoff"
 	"github.com/portmere/coppice/internal/node/readiness"
+	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
 )
 
 // signedRevocationTimeout bounds one attempt. The next one continues with what the hub still lacks.
 const signedRevocationTimeout = 30 * time.Second
+
+const (
+	// acceptedTokensPrefix is followed by the URL of a hub, and holds the last token of each signing key that it has accepted, newest first.
+	acceptedTokensPrefix = "link/accepted-tokens/"
+	maxAcceptedTokens    = 4
+)
 
 // requestSignedRevocationReturn replaces a request that has not started.
 func (l *link) requestSignedRevocationReturn(hubURL string) {
@@ -47,7 +55,7 @@ func (l *link) runSignedRevocationReturns() {
 		err := l.node.supervisor.RunOnline(l.lifetime, func(ctx context.Context) error {
 			ctx, cancel := context.WithTimeout(ctx, signedRevocationTimeout)
 			defer cancel()
-			return authenticator.ReturnSignedRevocations(ctx, l.node.httpClient.Client, hubURL, buildTokenHeader(l.getToken()))
+			return l.returnWithAnyToken(ctx, authenticator, hubURL)
 		})
 		if err == nil || replicate.IsRefusal(err) || l.isManual() {
 			retry = nil
@@ -56,6 +64,29 @@ func (l *link) runSignedRevocationReturns() {
 			l.node.logger.Warn("cannot compare revocations with the hub", "error", err)
 		}
 	}
+}
+
+// returnWithAnyToken reports to the hub at hubURL. If that lacks the key of the current token, it reports with those
+// that the hub has accepted earlier. Such a report returns that key, and revokes the earlier token again.
+func (l *link) returnWithAnyToken(ctx context.Context, authenticator *auth.Authenticator, hubURL string) error {
+	sendReport := func(token string) error {
+		return authenticator.ReturnSignedRevocations(ctx, l.node.httpClient.Client, hubURL, buildTokenHeader(token))
+	}
+	token, key := l.getToken(), acceptedTokensPrefix+remote.RedactURL(hubURL)
+	err := sendReport(token)
+	var accepted []string
+	_, _ = l.database.DecodeMetadata(key, &accepted) // An unreadable list is replaced.
+	isStored := slices.Contains(accepted, token)
+	accepted = slices.DeleteFunc(accepted, func(other string) bool { return auth.HaveSameSigningKey(other, token) })
+	if err == nil && token != "" && !isStored {
+		// After a failure, the next connection stores it.
+		_ = l.database.PutMetadata(store.EncodeMetadata(key, slices.Insert(accepted[:min(len(accepted), maxAcceptedTokens-1)], 0, token)))
+	}
+	for index := 0; index < len(accepted) && auth.IsKeyUnknown(err); index++ {
+		_ = sendReport(accepted[index]) // It fails once the hub has the token's revocation.
+		err = sendReport(token)
+	}
+	return err
 }
 
 // CheckDepotReports lets a restored hub serve once every depot has returned its revocations.

@@ -27,12 +27,19 @@ const (
 	copiedKey = "link/copied"
 )
 
+// downtimeRetention lets the age of a volume snapshot outlast the restarts that precede its first contact.
+const downtimeRetention = 24 * time.Hour
+
 // directoryRecord is the content of directoryIDFileName.
 type directoryRecord struct {
 	ID         int64 `json:"id"`
 	MarkerTime int64 `json:"marker_time"`
 	// UsesAlternate selects one of two marker names, so that the recorded marker exists during its replacement.
 	UsesAlternate bool `json:"uses_alternate"`
+	// StopTime and StartTime enclose the longest downtime that ended within downtimeRetention before the latest start.
+	// That of a volume snapshot begins when it was taken.
+	StopTime  time.Time `json:"stop_time,omitzero"`
+	StartTime time.Time `json:"start_time,omitzero"`
 	// copyTime is set in a copy, to the time of the original's marker.
 	copyTime time.Time
 }
@@ -64,20 +71,23 @@ func readDirectoryRecord(directory string) (record directoryRecord, err error) {
 		if record.MarkerTime != 0 {
 			record.copyTime = time.Unix(0, record.MarkerTime)
 		}
+		record.StopTime, record.StartTime = time.Time{}, time.Time{}
+	case time.Since(record.StartTime) > downtimeRetention || time.Since(time.Unix(0, markerTime)) > record.StartTime.Sub(record.StopTime):
+		record.StopTime, record.StartTime = time.Unix(0, markerTime).UTC(), time.Now().UTC()
 	}
 	return record, nil
 }
 
 // replaceMarker stores r with a new marker. After an error or a crash, the stored record still matches its marker.
 func (r *directoryRecord) replaceMarker(directory string) (err error) {
-	next := directoryRecord{ID: r.ID, UsesAlternate: !r.UsesAlternate}
+	next := directoryRecord{ID: r.ID, UsesAlternate: !r.UsesAlternate, StopTime: r.StopTime, StartTime: r.StartTime}
 	if err := privatefile.Write(next.getMarkerPath(directory), nil); err != nil {
 		return err
 	}
 	if next.MarkerTime, err = readChangeTime(next.getMarkerPath(directory)); err != nil {
 		return err
 	}
-	content, _ := json.Marshal(next) // It has only numbers and a boolean.
+	content, _ := json.Marshal(next) // It has only numbers, times and a boolean.
 	if err := privatefile.Write(filepath.Join(directory, directoryIDFileName), content); err != nil {
 		return err
 	}
@@ -92,7 +102,7 @@ func (n *Node) loadDirectoryID() (err error) {
 		return nil
 	}
 	if n.directory, err = readDirectoryRecord(n.options.Store.Directory); err == nil {
-		n.directoryID = n.directory.ID
+		n.directoryID, n.resumedStateTime = n.directory.ID, n.directory.StopTime
 		if !n.directory.copyTime.IsZero() {
 			err = n.store.ReportCopy(n.directory.copyTime)
 		}

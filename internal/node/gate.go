@@ -175,7 +175,7 @@ func (g *gate) recordRollback() error {
 		return err
 	}
 	g.node.logger.Warn("database is older than a peer has seen it; catching up before serving", "database", g.database.Name())
-	g.node.counters.rollbacks.Add(1)
+	g.node.countRollback()
 	g.link.mutex.Lock()
 	defer g.link.mutex.Unlock()
 	g.link.stored.ReplicaID = g.database.CurrentEpoch().ID

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/node/adhoc"
@@ -91,7 +92,9 @@ type Node struct {
 	instanceID string
 	// directoryID changes when the data directory is copied or restored. Only Open, runFlushes and Close use
 	// directory and markedSequenceSum.
-	directoryID       int64
+	directoryID int64
+	// resumedStateTime is directoryRecord.StopTime.
+	resumedStateTime  time.Time
 	markedSequenceSum uint64
 	directory         directoryRecord
 	closeOnce         sync.Once

@@ -101,6 +101,9 @@ func (l *link) observeSessions(client *replicate.Client, group *serverGroup, url
 	client.OnFailure = func(err error) {
 		onFailure(err)
 		l.gate.reportEvent(o.describeFailure(err))
+		if l.signedRevocationTargets != nil && auth.IsKeyUnknown(err) {
+			l.requestSignedRevocationReturn(urls[0]) // Each group of that link has one server.
+		}
 	}
 	client.OnRoundEnd = func(isPartial bool) {
 		l.gate.reportEvent(readiness.RoundEnded{Source: o.source, IsPartial: isPartial, IsExhausted: o.isExhausted()})
@@ -134,7 +137,8 @@ func (o *sessionObserver) observeHello(peer *protocol.Hello) error {
 	if l.signedRevocationTargets != nil && peer.Role == string(RoleHub) && peer.Capabilities.Has(protocol.CapabilityRecovery) {
 		l.requestSignedRevocationReturn(o.session.serverURL)
 	}
-	_ = l.database.NoteContact() // A node on a full disk must sync.
+	defer l.reportHubRollback(o.session.serverURL, peer) // Its reads must not delay the gate.
+	_ = l.database.NoteContact()                         // A node on a full disk must sync.
 	evidence := l.collectEvidence(peer)
 	missingChannels := replicate.FindMissingChannels(l.settings.Channels, peer)
 	o.partialServers[o.session.serverURL] = len(missingChannels) > 0

@@ -261,6 +261,20 @@ func (s *session) detectRollback() (bool, error) {
 	return !protocol.ContainsSequence(s.peer.Epochs, epochID, highWatermark), nil
 }
 
+// IsCheckpointAhead tells whether the link of database has pulled changes of epochID that a server with epochs lacks.
+func IsCheckpointAhead(database *store.Database, epochs []protocol.Epoch, epochID uint64) (bool, error) {
+	namespace := subscribedNamespace
+	if database.Subscription() == nil {
+		namespace = getNamespace(store.FullAccess)
+	}
+	value, err := database.GetMetadata(formatKey(checkpointPrefix+namespace, epochID))
+	if err != nil || value == nil {
+		return false, err
+	}
+	stored, decodeError := protocol.DecodeCheckpoint(value)
+	return decodeError == nil && stored.HighWatermark > 0 && !protocol.ContainsSequence(epochs, epochID, stored.HighWatermark), nil
+}
+
 // DeleteSubscriptionCheckpoints forgets the positions in all upstreams' feeds. It must precede
 // the removal of a channel from the subscription, whose documents are then dropped.
 func DeleteSubscriptionCheckpoints(database *store.Database) error {

@@ -1,28 +1,30 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 )
 
-// isSingleHub tells whether c is the catalog of a hub that has no link.
-func (c *catalogCopy) isSingleHub() bool {
+// isSingleHub tells whether c is the catalog of a hub that has no link. Formats 1 to 3 state no profile, so only
+// their backups are taken for a hub's.
+func (c *catalogCopy) isSingleHub(isBackup bool) bool {
 	for _, database := range c.Databases {
 		if database.Metadata[LinkSettingsKey] != nil {
 			return false
 		}
 	}
-	return c.Profile != nil && c.Profile.Profile == ProfileServer
+	return c.Profile == nil && isBackup || c.Profile != nil && c.Profile.Profile == ProfileServer
 }
 
 // reportDroppedEdits raises the alarm if the directory of a single hub has returned to its state at stateTime, and
 // devices may have dropped edits that it has acknowledged since.
 func (s *Store) reportDroppedEdits(stateTime time.Time) error {
-	if stateTime.IsZero() || time.Since(stateTime) <= OwnEditRetention {
+	if stateTime = cmp.Or(stateTime, s.options.BackupFileTime); stateTime.IsZero() || time.Since(stateTime) <= OwnEditRetention {
 		return nil
 	}
 	stored, _, err := s.readCatalogCopy()
-	if stored.isSingleHub() {
+	if stored.isSingleHub(!s.options.BackupFileTime.IsZero()) {
 		s.RecordDamage(DamageEvent{Problem: fmt.Sprintf("the only hub has returned to its state of %s; devices keep their edits to a reassigned document for only %d days",
 			stateTime.UTC().Format(time.RFC3339), OwnEditRetention/(24*time.Hour))})
 	}

@@ -54,6 +54,8 @@ type Options struct {
 	ObserveMigration func(formatVersion int)
 	// RestoresDetached makes Restore create a directory that IsDetached.
 	RestoresDetached bool
+	// BackupFileTime stands in for the time of a backup that states none, as those of formats 1 to 3. It may be zero.
+	BackupFileTime time.Time
 }
 
 func (o Options) withDefaults() Options {

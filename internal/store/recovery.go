@@ -1,5 +1,7 @@
 package store
 
+import "slices"
+
 // NeedsRecovery reports whether the database is known to lack changes that it once had.
 func (st *settingsStore) NeedsRecovery() bool { return st.settings.Load().NeedsRecovery }
 
@@ -37,6 +39,21 @@ func (s *settings) beginRecovery(scope *damageScope, sequence uint64) {
 		sequence = max(sequence, *s.RecoverySequence)
 	}
 	s.NeedsRecovery, s.DamageScope, s.RecoverySequence = true, scope, &sequence
+}
+
+// RenewIncarnationAfter replaces an IncarnationID that no epoch after epochID has assigned. It does nothing unless
+// epochID is an earlier epoch of the database.
+func (st *settingsStore) RenewIncarnationAfter(epochID uint64) (isRenewed bool, err error) {
+	err = st.updateSettings(func(s *settings) error {
+		index := slices.IndexFunc(s.Epochs, func(epoch Epoch) bool { return epoch.ID == epochID })
+		later := s.Epochs[index+1:]
+		isRenewed = index >= 0 && len(later) > 0 && !slices.ContainsFunc(later, func(epoch Epoch) bool { return epoch.ID == s.IncarnationID })
+		if isRenewed {
+			s.IncarnationID = s.getCurrentEpoch().ID
+		}
+		return nil
+	})
+	return isRenewed, err
 }
 
 // MarkRecovered durably clears NeedsRecovery.

@@ -43,7 +43,7 @@ var requiredLevels = map[level][]string{
 		"GET,POST /{db}/_changes", "GET,POST /{db}/_all_docs", "GET,POST /{db}/_design_docs",
 		"POST /{db}/_find", "POST /{db}/_explain", "GET /{db}/_index",
 		"GET /{db}/_conflicts", "POST /{db}/_resolve/{id}", "GET /{db}/_tree/{id}", "GET /{db}/_sync", "GET /{db}/_attachment",
-		"POST /{db}/_channel_history", // This also refuses a tablet.
+		"POST /{db}/_channel_history", "POST /{db}/_rollback_report", // These also refuse a tablet.
 	},
 	levelAdmin: {
 		"GET /_status", "GET /_utils/api/{path}", "GET /_active_tasks", "POST /_replicate", "PUT /_online", "POST /_acknowledge_damage", "GET /_backup", "GET /metrics", "GET /_debug/pprof/{path}",

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
@@ -11,7 +12,7 @@ import (
 )
 
 // checkDepotTokenOfLaterKey restores a hub whose only depot has a token of a key that the backup lacks.
-func checkDepotTokenOfLaterKey(t *testing.T, reissuesAfterRestore bool) {
+func checkDepotTokenOfLaterKey(t *testing.T, isDepotNew, reissuesAfterRestore bool) {
 	runAuthScenario(t, 1, func(t *testing.T, f *authFleet, depot *authServer) {
 		hub := f.hubs[0]
 		replaceDepotToken := func() {
@@ -26,18 +27,37 @@ func checkDepotTokenOfLaterKey(t *testing.T, reissuesAfterRestore bool) {
 		for range 2 {
 			hub.requireReply(t, "", "POST /_keys", http.StatusCreated, "")
 		}
+		// These fill a page that sorts after the revocation of the depot's earlier token.
+		for index := range 70 {
+			require.NoError(t, hub.process.authenticator.Revoke(fmt.Sprint("retired-", index), true))
+		}
+		time.Sleep(quietTime)
+		replacedToken := depot.link.Token
 		laterToken := hub.replaceCredential(t, "later", 0, "crew-1")
 		replaceDepotToken()
+		if isDepotNew {
+			depot.replaceDisk(nil)
+			depot.startProcess()
+			time.Sleep(quietTime)
+		}
 		if hub.restoreBackup(); reissuesAfterRestore {
 			replaceDepotToken()
 		}
 		hub.requireReply(t, laterToken, "GET /orders", http.StatusOK, "")
+		depot.requireReply(t, laterToken, "GET /orders", http.StatusOK, "")
+		hub.requireReply(t, replacedToken, "GET /orders", http.StatusUnauthorized, "was revoked")
 	})
 }
 
 func TestRestoredHubAdmitsADepotWhoseTokenHasALaterKey(t *testing.T) {
-	knownbug.ExpectFailure(t, 221, "signing key is not known")
-	checkDepotTokenOfLaterKey(t, false)
+	checkDepotTokenOfLaterKey(t, false, false)
 }
 
-func TestDepotWithANewTokenReturnsTheLaterKeys(t *testing.T) { checkDepotTokenOfLaterKey(t, true) }
+func TestRestoredHubAdmitsANewDepotWhoseTokenHasALaterKey(t *testing.T) {
+	knownbug.ExpectFailure(t, 221, "signing key is not known")
+	checkDepotTokenOfLaterKey(t, true, false)
+}
+
+func TestDepotWithANewTokenReturnsTheLaterKeys(t *testing.T) {
+	checkDepotTokenOfLaterKey(t, true, true)
+}

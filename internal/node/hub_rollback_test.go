@@ -1,0 +1,43 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/require"
+)
+
+func TestReportedRollbackAfterALongDowntimeRaisesTheAlarm(t *testing.T) {
+	for _, test := range []struct {
+		downtime, timeSinceStart time.Duration
+		expectsAlarm             bool
+	}{
+		{store.OwnEditRetention - 2*time.Hour, time.Hour, false},
+		{store.OwnEditRetention + time.Hour, time.Hour, true},
+		{store.OwnEditRetention + time.Hour, downtimeRetention + time.Hour, false},
+	} {
+		options := Options{Store: store.Options{Directory: t.TempDir()}, Role: RoleHub}
+		hub, err := Open(options)
+		require.NoError(t, err)
+		database, err := hub.store.OpenOrCreateDatabase("orders")
+		require.NoError(t, err)
+		epochID, startTime := database.CurrentEpoch().ID, time.Now().Add(-test.timeSinceStart)
+		// No call sets the time of the marker, so the downtime is that of this start.
+		hub.directory.StopTime, hub.directory.StartTime = startTime.Add(-test.downtime), startTime
+		require.NoError(t, hub.Close())
+
+		hub, err = Open(options)
+		require.NoError(t, err)
+		database, err = hub.store.Database("orders")
+		require.NoError(t, err)
+		if damage := hub.store.Damage(); damage != nil {
+			t.Errorf("%+v: Damage() = %v before the report, expected nil", test, damage)
+		}
+		require.NoError(t, hub.AcceptRollbackReport(database, epochID, "depot"))
+		if damage := hub.store.Damage(); (damage != nil) != test.expectsAlarm {
+			t.Errorf("%+v: Damage() = %v after the report", test, damage)
+		}
+		require.NoError(t, hub.Close())
+	}
+}
