@@ -31,13 +31,18 @@ export class RequestError extends Error {
 }
 
 /**
+ * @param {string} segment
+ * @returns {boolean} whether a browser resolves segment, even if escaped, and requests another resource
+ */
+const isDotSegment = (segment) => segment === "." || segment === "..";
+
+/**
  * @param {string[]} segments
  * @param {Parameters<typeof formatQuery>[0]} [query]
  * @returns {string} relative to /_utils/, so that a proxy may add a path prefix
  */
 function formatURL(segments, query = {}) {
-  // The browser would resolve these two segments, even if escaped, and request another resource.
-  if (segments.includes(".") || segments.includes("..")) throw new Error('A browser cannot request an id or name that is "." or "..".');
+  if (segments.some(isDotSegment)) throw new Error('A browser cannot request an id or name that is "." or "..".');
   return `../${segments.map(encodeURIComponent).join("/")}?${formatQuery(query)}`;
 }
 
@@ -146,10 +151,10 @@ export async function fetchVersion(database, id, revision) {
  * @param {string} id
  * @param {string} revision
  * @param {string} name
- * @returns {string}
+ * @returns {string | undefined} undefined if a browser cannot request name
  */
 export function formatAttachmentURL(database, id, revision, name) {
-  return formatURL([database, id, name], { rev: revision });
+  return isDotSegment(name) ? undefined : formatURL([database, id, name], { rev: revision });
 }
 
 /**

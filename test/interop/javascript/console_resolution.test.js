@@ -225,3 +225,13 @@ test("a failed logout is reported as one", async () => {
   await clickButton("Log out");
   await waitForText("The logout failed");
 });
+
+test("attachments whose names a browser cannot request do not block the resolution", async () => {
+  await writeRevision("dots", ["a"], { _attachments: { ".": createPhoto("a") } });
+  await writeRevision("dots", ["b"], { _attachments: { "..": createPhoto("b") } });
+  await typeMerge("dots", '{"channels": ["crew-1"]}');
+  await clickButton("Resolve");
+  await waitForText("no conflict");
+  assert.deepEqual(Object.keys((await callServer("GET", "/orders/dots"))._attachments).sort(), [".", ".."]);
+  await page.getByRole("cell", { name: "..", exact: true }).waitFor();
+});
