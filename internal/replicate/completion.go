@@ -6,14 +6,17 @@ import (
 )
 
 // GetCompleteTime returns the time before which every change of either side has reached the other,
-// or zero. It advances under continuous writes, when CaughtUp may never be set. In an idle session it
-// advances with each heartbeat.
+// or zero. It advances under continuous writes, when CaughtUp may never be set. In an idle continuous
+// session it advances with each heartbeat.
 func (p Progress) GetCompleteTime() time.Time {
 	if len(p.MissingChannels) > 0 || p.contact == nil {
 		return time.Time{}
 	}
 	contactTime := p.contact.getTime()
 	completeTime := contactTime
+	if !p.oneShotStartTime.IsZero() {
+		completeTime = selectEarlier(contactTime, p.oneShotStartTime)
+	}
 	for _, d := range []*Direction{&p.Pull, &p.Push} {
 		if (!d.Settled || d.DeferredCount > 0 || contactTime.Before(d.drainTime)) && d.completeTime.Before(completeTime) {
 			completeTime = d.completeTime

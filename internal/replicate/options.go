@@ -102,6 +102,8 @@ type Progress struct {
 	settledWork        int64
 	hasSettled, isPeer bool
 	contact            *contactClock
+	// oneShotStartTime is zero in a continuous session. Any other stays settled although later changes are not sent.
+	oneShotStartTime time.Time
 	// hasOutgrownResumption tells that a resumed session is steady, and that an ordinary one should replace it.
 	hasOutgrownResumption bool
 }

@@ -240,8 +240,11 @@ func (s *session) updateProgress(update func(*Progress)) {
 	update(p)
 	p.BytesReceived, p.BytesSent = s.connection.bytesRead.Load(), s.connection.bytesWritten.Load()
 	p.updateCaughtUp()
+	p.isPeer, p.oneShotStartTime = s.local.Peer, time.Time{}
+	if !s.local.Continuous {
+		p.oneShotStartTime = s.startTime.Round(0)
+	}
 	// A hub may receive through its own session, and never subscribe to this one.
-	p.isPeer = s.local.Peer
 	if p.Pull.Settled && (p.Push.Settled || p.isPeer && !s.subscribed.Load()) {
 		p.settledWork = p.Pull.measureDone() + p.Push.measureDone()
 		if !p.hasSettled {
