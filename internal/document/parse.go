@@ -16,15 +16,16 @@ import (
 
 // Parsed is a document split into its special members and its body. It does not alias the input.
 type Parsed struct {
-	ID           string               // "" if _id is absent; otherwise validated, and possibly a local id
-	Revision     revtree.RevisionID   // Path[0] if _revisions is present, else _rev
-	LocalVersion uint64               // N of "_rev":"0-N", for a local document only
-	Deleted      bool                 // from _deleted
-	Path         []revtree.RevisionID // from _revisions, newest first; nil if absent
-	Routing      *revtree.Routing     // from _revisions; nil if absent
-	Body         []byte               // compact JSON object without special members
-	Channels     []string             // sorted and distinct
-	Attachments  []AttachmentInput    // in JSON key order
+	ID               string               // "" if _id is absent; otherwise validated, and possibly a local id
+	Revision         revtree.RevisionID   // Path[0] if _revisions is present, else _rev
+	LocalVersion     uint64               // N of "_rev":"0-N", for a local document only
+	Deleted          bool                 // from _deleted
+	HasDeletedMember bool                 // _deleted is present, with either value
+	Path             []revtree.RevisionID // from _revisions, newest first; nil if absent
+	Routing          *revtree.Routing     // from _revisions; nil if absent
+	Body             []byte               // compact JSON object without special members
+	Channels         []string             // sorted and distinct
+	Attachments      []AttachmentInput    // in JSON key order
 }
 
 // A documentKind tells whether a document is local.
@@ -190,7 +191,7 @@ func (m *rawMembers) decode(parsed *Parsed, kind documentKind) (err error) {
 	}
 	local := kind == kindLocal || kind == kindByID && IsLocalID(parsed.ID)
 	if m.deleted != nil {
-		parsed.Deleted = m.deleted[0] == 't'
+		parsed.Deleted, parsed.HasDeletedMember = m.deleted[0] == 't', true
 		if !parsed.Deleted && m.deleted[0] != 'f' {
 			return newError(KindValidation, "Bad special document member: _deleted")
 		}

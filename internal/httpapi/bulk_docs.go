@@ -31,12 +31,13 @@ const bulkReadBytes = 32 << 10
 
 // bulkEntry is one document of _bulk_docs.
 type bulkEntry struct {
-	edit            store.Edit
-	path            []revtree.RevisionID
-	refusedRevision string           // the _rev of a document that did not parse
-	local           *document.Parsed // set for a local document
-	result          store.WriteResult
-	localVersion    uint64
+	edit             store.Edit
+	path             []revtree.RevisionID
+	refusedRevision  string           // the _rev of a document that did not parse
+	local            *document.Parsed // set for a local document
+	result           store.WriteResult
+	localVersion     uint64
+	hasDeletedMember bool
 }
 
 // bulkRequest decodes _bulk_docs one document at a time. Inline attachments go to disk at once, so
@@ -207,7 +208,7 @@ func (b *bulkRequest) addDocument(data jsontext.Value) error {
 	if parsed.ID == "" {
 		parsed.ID = generateUUID()
 	}
-	entry := &bulkEntry{edit: edit.Convert(&parsed), path: parsed.Path, refusedRevision: refusedRevision}
+	entry := &bulkEntry{edit: edit.Convert(&parsed), path: parsed.Path, refusedRevision: refusedRevision, hasDeletedMember: parsed.HasDeletedMember}
 	if parseError != nil {
 		entry.result.Err = parseError
 	} else if document.IsLocalID(parsed.ID) {
@@ -314,9 +315,10 @@ func (b *bulkRequest) listFailedWinners() store.FailedWinners {
 
 // writeBranches repeats as new branches the creations that conflict with a document that the writer may no
 // longer read. RxDB sends its offline edit like that, and retries without end after a conflict that it cannot read.
+// It sends _deleted with every document. A creation without that member is no edit, and stays a conflict.
 func (b *bulkRequest) writeBranches(written []*bulkEntry) {
 	for _, entry := range written {
-		if !errors.Is(entry.result.Err, store.ErrConflict) && !errors.Is(entry.result.Err, store.ErrForbidden) {
+		if !entry.hasDeletedMember || !errors.Is(entry.result.Err, store.ErrConflict) && !errors.Is(entry.result.Err, store.ErrForbidden) {
 			continue
 		}
 		if revision, err := b.writer.handle.WriteBranch(entry.edit); !errors.Is(err, store.ErrConflict) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
@@ -16,11 +17,11 @@ func TestFormerReaderThatCreatesAReassignedDocumentStartsABranch(t *testing.T) {
 	former, foreign := s.withChannels("former", "x"), s.withChannels("foreign", "z")
 	s.put("/db/moved?rev="+s.put("/db/moved", `{"channels":["x"]}`), `{"channels":["y"]}`)
 	s.put("/db/held", `{"channels":["x"]}`)
-	const request = `{"docs":[{"_id":"held","channels":["x"]},{"_id":"moved","channels":["x"],"status":"done"}]}`
+	const request = `{"docs":[{"_id":"held","_deleted":false,"channels":["x"]},{"_id":"moved","_deleted":false,"channels":["x"],"status":"done"}]}`
 	for range 2 {
 		former.expect(201, "POST", "/db/_bulk_docs", request).check("0.error", "conflict").check("1.ok", "true")
 	}
-	foreign.expect(201, "POST", "/db/_bulk_docs", `{"docs":[{"_id":"moved","channels":["z"]}]}`).check("0.error", "forbidden")
+	foreign.expect(201, "POST", "/db/_bulk_docs", `{"docs":[{"_id":"moved","_deleted":false,"channels":["z"]}]}`).check("0.error", "forbidden")
 	s.get("/db/moved?open_revs=all", "Accept", "application/json").check("*.ok.status", "- done")
 	s.get("/db/_tree/moved").check("channels", `["y"]`)
 	former.expect(404, "GET", "/db/moved", "")
@@ -68,7 +69,7 @@ func TestFormerReaderWriteOfSupersededContentIsStored(t *testing.T) {
 	s.put("/db/moved?rev="+s.put("/db/moved", `{"channels":["x"],"status":"open"}`), `{"channels":["y"],"status":"done"}`)
 	// The content is first that of the root, and then that of a deleted branch.
 	for range 2 {
-		former.expect(201, "POST", "/db/_bulk_docs", `{"docs":[{"_id":"moved","channels":["x"],"status":"open"}]}`).check("0.ok", "true")
+		former.expect(201, "POST", "/db/_bulk_docs", `{"docs":[{"_id":"moved","_deleted":false,"channels":["x"],"status":"open"}]}`).check("0.ok", "true")
 		s.get("/db/_conflicts").check("rows.*.id", "moved")
 		path := "/db/moved?rev=" + s.get("/db/moved?conflicts=true").query("_conflicts.0")
 		s.get(path).check("status", "open")
@@ -108,4 +109,29 @@ func TestPouchDBReplicationStartsWithSinceZero(t *testing.T) {
 func TestPouchDBPushStartsWithPositiveSince(t *testing.T) {
 	knownbug.ExpectFailure(t, 168, "lost the checkpoint")
 	writePouchDBCheckpoints(startTestServer(t), "5", "7")
+}
+
+func TestRepeatedCreationOfAReassignedDocumentIsAConflictRow(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t)
+	intake := s.withChannels("intake", "x")
+	const request = `{"docs":[{"_id":"order","channels":["x"]}]}`
+	s.put("/db/order?rev="+intake.expect(201, "POST", "/db/_bulk_docs", request).query("0.rev"), `{"channels":["y"]}`)
+	for _, repeated := range []string{request, `{"docs":[{"_id":"order","channels":["x"],"attempt":2}]}`} {
+		intake.expect(201, "POST", "/db/_bulk_docs", repeated).check("0.error", "conflict")
+	}
+	s.get("/db/order?open_revs=all", "Accept", "application/json").check("*.ok._id", "order")
+}
+
+func TestRxDBRepeatsACreationInAWriteOnlyChannel(t *testing.T) {
+	knownbug.ExpectFailure(t, 299, "0.ok = -")
+	s := startTestServer(t)
+	issued, err := s.authenticator.Issue(auth.IssueRequest{Credentials: []auth.Credential{
+		{Name: "crew", Role: auth.RoleTablet, Grants: auth.Grants{"db": {Read: []string{"crew"}, Write: []string{"crew", "depot"}}}},
+	}})
+	require.NoError(t, err)
+	s.token = issued[0].Token
+	for range 2 {
+		s.expect(201, "POST", "/db/_bulk_docs", `{"docs":[{"_id":"report","_deleted":false,"channels":["depot"]}]}`).check("0.ok", "true")
+	}
 }
