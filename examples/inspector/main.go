@@ -17,6 +17,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"reflect"
 	"slices"
 
 	"github.com/portmere/coppice"
@@ -24,10 +25,13 @@ import (
 
 const usage = "usage: inspector [flags] enroll | sync | jobs DATE | note ID TEXT [PHOTO...]"
 
+var errNeedsDispatcher = errors.New("a resolution could undo a reassignment or a deletion")
+
 // order holds the members that this app reads. Writes keep all the others.
 type order struct {
-	Due   string   `json:"due"`
-	Notes []string `json:"notes"`
+	Channels any      `json:"channels"`
+	Due      string   `json:"due"`
+	Notes    []string `json:"notes"`
 }
 
 func main() {
@@ -150,10 +154,14 @@ func syncOrders(ctx context.Context, db *coppice.DB, output io.Writer) error {
 		if err == nil {
 			err = mergeNotes(db, id)
 		}
-		if err != nil {
+		switch {
+		case errors.Is(err, errNeedsDispatcher):
+			fmt.Fprintf(output, "Left the conflict of %s to the dispatcher.\n", id)
+		case err != nil:
 			return err
+		default:
+			fmt.Fprintf(output, "Merged the notes of %s.\n", id)
 		}
-		fmt.Fprintf(output, "Merged the notes of %s.\n", id)
 	}
 	_, err = db.Sync(ctx, nil)
 	return err
@@ -166,10 +174,17 @@ func mergeNotes(db *coppice.DB, id string) error {
 		return err
 	}
 	var notes []string
-	for _, leaf := range leaves {
+	var channels any
+	for index, leaf := range leaves {
 		var o order
 		if err := leaf.Decode(&o); err != nil {
 			return err
+		}
+		if index == 0 {
+			channels = o.Channels
+		}
+		if leaf.HasDeleteConflict || !reflect.DeepEqual(o.Channels, channels) {
+			return errNeedsDispatcher
 		}
 		notes = append(notes, slices.DeleteFunc(o.Notes, func(note string) bool { return slices.Contains(notes, note) })...)
 	}

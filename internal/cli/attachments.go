@@ -29,7 +29,10 @@ func newPinCommand(g *globalOptions, name, method, description string) *cobra.Co
 	return g.newClientCommand(&cobra.Command{
 		Use: name + " DATABASE ID [NAME]", Short: description, Example: "  coppice attachments " + name + " orders order-1 pump.jpg", Args: validateDocumentArguments(3),
 	}, func(ctx context.Context, c *client.Client, arguments []string) error {
-		pin := store.Pin{ID: arguments[1], Name: getArgument(arguments, 2)}
+		pin := store.Pin{ID: arguments[1]}
+		if len(arguments) > 2 {
+			pin.Name = arguments[2]
+		}
 		if err := c.DoJSON(ctx, method, client.JoinPath(arguments[0], "_pins", pin.ID)+"?attachment="+url.QueryEscape(pin.Name), nil, nil); err != nil {
 			return err
 		}

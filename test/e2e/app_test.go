@@ -143,6 +143,35 @@ func TestExampleAppWorksOfflineAndSyncs(t *testing.T) {
 	expectText(t, runApp("second", "", "sync"), "Merged the notes of order-1")
 	runApp("first", "", "sync")
 	expectText(t, runApp("first", "", "jobs", "2027-01-08"), "from first", "from second", "2 photos", "uploaded")
+
+	// The offline notes win over a reassignment and a deletion, which only the dispatcher may undo.
+	revisions := map[string]string{}
+	for _, id := range []string{"moved", "deleted"} {
+		revisions[id] = strings.TrimSpace(runOnNode(t, hub, 0, "put", database, id, `{"channels":["crew-1"]}`))
+	}
+	runApp("first", "", "sync")
+	for _, id := range []string{"moved", "moved", "deleted"} {
+		runApp("first", "", "note", id, "offline")
+	}
+	runOnNode(t, hub, 0, "put", database, "moved", `{"channels":["crew-1","crew-2"]}`, "--rev", revisions["moved"])
+	runOnNode(t, hub, 0, "delete", database, "deleted", "--rev", revisions["deleted"])
+	runApp("first", "", "sync")
+	runApp("second", "", "sync")
+	expectText(t, runOnNode(t, hub, 0, "conflicts", database), "moved\t", "deleted\t")
+}
+
+func TestPinWithoutANameCoversTheDocument(t *testing.T) {
+	t.Parallel()
+	c, fleet := addFleet(t, 1, 0, 1)
+	tablet := fleet.Tablets[0]
+	require.NoError(t, c.Start(t.Context()))
+	runOnNode(t, tablet, 0, "put", database, "order", `{}`)
+	for _, step := range [][2]string{{"pin", "order"}, {"unpin", ""}} {
+		runOnNode(t, tablet, 0, "attachments", step[0], database, "order")
+		if listed := runOnNode(t, tablet, 0, "attachments", "pins", database); listed != step[1] {
+			t.Errorf("pins after %s = %q, expected %q", step[0], listed, step[1])
+		}
+	}
 }
 
 func TestFindAndIndexCommands(t *testing.T) {
