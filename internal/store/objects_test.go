@@ -162,3 +162,13 @@ func TestDamagedObjectIsNeverReturned(t *testing.T) {
 		f.requireContent("a", attachment, content)
 	}
 }
+
+func TestRepairChangesNoUndamagedDirectoryWithoutItsBucket(t *testing.T) {
+	f := openObjectFixture(t, vfs.NewCrashableMem(), new(objecttest.Server), 1)
+	f.putAttachments("a", "a", "content")
+	image := readDiskImage(t, cloneWithUnsyncedData(f.options.FS.(*vfs.MemFS)))
+	options := image.buildOptions(t)
+	_, err := Repair(options)
+	require.ErrorIs(t, err, blob.ErrUnavailable)
+	requireEqual(t, "manifests", readDiskImage(t, options.FS).listPaths("MANIFEST-"), image.listPaths("MANIFEST-"))
+}

@@ -76,7 +76,8 @@ func Repair(options Options, furtherSteps ...func(*Store) error) (*Damage, error
 		options.Profile, options.FingerprintBytes = directory.Profile.Profile, directory.Profile.FingerprintBytes
 	}
 	report, checkError := Check(options)
-	if errors.Is(checkError, ErrNoStore) {
+	// An unavailable bucket is no damage, and opening the store would migrate it.
+	if errors.Is(checkError, ErrNoStore) || errors.Is(checkError, blob.ErrUnavailable) && len(report.Problems)+len(furtherSteps) == 0 {
 		return nil, checkError
 	}
 	s, err := newStore(options)
