@@ -10,7 +10,7 @@
 as after a restore, once the peers have delivered. Asking for all versions was rejected: after a plain restart, a hub would remove a user that is still on its way from a third hub.
 A depot with a password is not asked, because it also reaches an empty hub that has not yet heard of its peer.
 
-**Test.** `TestHubOnASnapshotSupersedesOnlyTheUsersThatItWrote`.
+**Test.** `TestHubOnASnapshotSupersedesOnlyTheUsersThatItWrote`, and `TestHubAsksADepotForTheUsersThatItWrote` for the endpoint.
 
 **Cost.** After a hub's start, one more request from each depot, and one for every further 64 users.
 

@@ -6,6 +6,6 @@
 
 **Fix.** It also reads the signed revocations of the key and of the name. The check by name alone is unchanged, since a signed revocation does not tell a replacement from a final one.
 
-**Test.** `TestServerCredentialFollowsTheSignedRevocationOfALostKey`.
+**Test.** `TestServerCredentialFollowsTheSignedRevocationOfALostKey`, and `TestServerCredentialFollowsASignedRevocationOfItsNameWithoutTheRecord` for the name.
 
 **Cost.** None.
