@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/base64"
+	"encoding/hex"
 	"slices"
 	"strings"
 
@@ -26,6 +27,18 @@ type AttachmentInput struct {
 	Stub             bool       `json:"stub"`
 	Follows          bool       `json:"follows"`
 	Data             base64Data `json:"data"`
+	// ContentSHA256 is the member that RenderOptions.IdentifiesStubs adds. It may have any type, like an unknown member.
+	ContentSHA256 any `json:"content_sha256"`
+}
+
+// DecodeStubSHA256 returns the SHA-256 of the content that a stub names. ok is false unless the stub has a valid ContentSHA256.
+func (a *AttachmentInput) DecodeStubSHA256() (sha [32]byte, ok bool) {
+	encoded, _ := a.ContentSHA256.(string)
+	decoded, err := hex.DecodeString(encoded)
+	if !a.Stub || err != nil || len(decoded) != len(sha) {
+		return sha, false
+	}
+	return [32]byte(decoded), true
 }
 
 // base64Data decodes base64 with white space in it, as MIME encoders write it.

@@ -1,6 +1,7 @@
 package document
 
 import (
+	"encoding/hex"
 	"strconv"
 
 	"github.com/go-json-experiment/json"
@@ -24,6 +25,8 @@ type RenderOptions struct {
 	// AppendData appends the base64 text of an included attachment. It may write dst out and
 	// return dst[:0], to stream. If nil, included attachments are marked "follows".
 	AppendData func(dst []byte, attachment revtree.Attachment) []byte
+	// IdentifiesStubs adds content_sha256 to each stub, by which an import verifies the revision and finds the content.
+	IdentifiesStubs bool
 }
 
 // AppendJSON appends leaf as a CouchDB document. leaf.Body must be loaded; it is not parsed again.
@@ -146,6 +149,9 @@ func appendAttachments(dst []byte, attachments []revtree.Attachment, options *Re
 			continue
 		}
 		dst = strconv.AppendInt(append(dst, `,"length":`...), attachment.Length, 10)
+		if !included && options.IdentifiesStubs {
+			dst = append(hex.AppendEncode(append(dst, `,"content_sha256":"`...), attachments[index].SHA256[:]), '"')
+		}
 		if included {
 			dst = append(dst, `,"follows":true}`...)
 		} else {

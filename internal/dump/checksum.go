@@ -81,6 +81,9 @@ func appendAttachments(dst []byte, inputs []document.AttachmentInput) []byte {
 	attachments := map[string]map[string]any{}
 	for _, input := range inputs {
 		attachments[input.Name] = map[string]any{"content_type": input.ContentType, "data": []byte(input.Data), "stub": input.Stub || input.Follows}
+		if _, ok := input.DecodeStubSHA256(); ok {
+			attachments[input.Name]["content_sha256"] = input.ContentSHA256
+		}
 	}
 	text, _ := json.Marshal(attachments) // cannot fail for validated strings
 	return append(append(dst, `,"_attachments":`...), text...)

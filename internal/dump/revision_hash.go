@@ -37,6 +37,9 @@ func hashAttachments(inputs []document.AttachmentInput) []revtree.Attachment {
 	attachments := make([]revtree.Attachment, len(inputs))
 	for index, input := range inputs {
 		attachments[index] = revtree.Attachment{Name: input.Name, ContentType: input.ContentType, SHA256: sha256.Sum256(input.Data)}
+		if sha, ok := input.DecodeStubSHA256(); ok {
+			attachments[index].SHA256 = sha
+		}
 	}
 	slices.SortFunc(attachments, func(a, b revtree.Attachment) int { return strings.Compare(a.Name, b.Name) })
 	return attachments

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"crypto/md5" //nolint:gosec // CouchDB's attachment digest; blobs are addressed by SHA-256
+	"errors"
 	"io"
 	"strconv"
 
@@ -19,7 +20,9 @@ func (h *documentWriter) storeAttachments(target *store.Edit, inputs []document.
 	for index := range inputs {
 		input := &inputs[index]
 		if input.Stub {
-			target.AttachmentStubs = append(target.AttachmentStubs, newStub(input))
+			if err := h.addStub(target, input); err != nil {
+				return err
+			}
 			continue
 		}
 		var attachment revtree.Attachment
@@ -34,6 +37,23 @@ func (h *documentWriter) storeAttachments(target *store.Edit, inputs []document.
 		}
 		target.Attachments = append(target.Attachments, attachment)
 	}
+	return nil
+}
+
+// addStub adds input to target. The stub of a discard's export becomes an upload, if this server retains its content.
+func (h *documentWriter) addStub(target *store.Edit, input *document.AttachmentInput) error {
+	if sha, ok := input.DecodeStubSHA256(); ok {
+		switch content, err := h.handle.OpenRetainedAttachment(target.ID, sha); {
+		case err == nil:
+			defer content.Close()
+			attachment, err := h.storeBlob(input, content)
+			target.Attachments = append(target.Attachments, attachment)
+			return err
+		case !errors.Is(err, store.ErrNotFound):
+			return err
+		}
+	}
+	target.AttachmentStubs = append(target.AttachmentStubs, newStub(input))
 	return nil
 }
 

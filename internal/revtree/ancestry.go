@@ -99,10 +99,10 @@ func (a *Ancestry) hasFingerprint(id RevisionID) bool {
 	return false
 }
 
-// NewFingerprintRouting returns a Routing that only has the fingerprints of a, whose document has one leaf.
+// NewFingerprintRouting returns a Routing that only has the fingerprints of a.
 func NewFingerprintRouting(a Ancestry) *Routing {
 	a.WriterEntries = AppendVersionVector(nil, nil)
-	a.LeafDots = [][]byte{a.WriterEntries}
+	a.LeafDots = slices.Repeat([][]byte{a.WriterEntries}, len(a.Leaves))
 	return &Routing{Ancestry: &a}
 }
 
@@ -111,10 +111,10 @@ func (r *Routing) HasOnlyFingerprints() bool {
 	return r.Ancestry != nil && len(r.ChannelNumbers) == 0 && slices.Equal(r.Ancestry.WriterEntries, AppendVersionVector(nil, nil))
 }
 
-// ListPrunedAncestors returns the leaves of s that id descends from, if id is the only leaf of a.
+// ListPrunedAncestors returns the leaves of s that a has superseded and that id may descend from, if id is the winner of a.
 func (a *Ancestry) ListPrunedAncestors(documentID string, s *State, id RevisionID) (ancestors []RevisionID) {
 	for _, b := range s.branches {
-		if a.DocumentID == documentID && slices.Equal(a.Leaves, []RevisionID{id}) && b.ID.generation < id.generation && a.hasFingerprint(b.ID) {
+		if a.DocumentID == documentID && slices.Index(a.Leaves, id) == 0 && b.ID.generation < id.generation && a.hasFingerprint(b.ID) {
 			ancestors = append(ancestors, b.ID)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/revtree"
 )
@@ -57,6 +58,14 @@ func (h *Handle) ExportLeaves(id string, w io.Writer) (revtree.Digest, error) {
 	return d.State.Digest(), output.Flush()
 }
 
+// OpenRetainedAttachment opens the content of a stub of ExportLeaves. It returns ErrNotFound unless h has full access and the blob is retained for id.
+func (h *Handle) OpenRetainedAttachment(id string, sha [32]byte) (*blob.Reader, error) {
+	if !h.access.IsFull() {
+		return nil, ErrNotFound
+	}
+	return h.database.openRetainedBlob(id, sha)
+}
+
 // FormatDigest returns digest in hexadecimal.
 func FormatDigest(digest revtree.Digest) string { return fmt.Sprintf("%016x", uint64(digest)) }
 
@@ -65,21 +74,24 @@ func (d *Document) exportLeaf(output io.Writer, leaf *revtree.Leaf, isStub map[[
 	if err != nil {
 		return err
 	}
-	// A refused document's version vector and register must not reach a server. With several leaves, the server's is one of them.
+	// A refused document's version vector and register must not reach a server.
 	var routing *revtree.Routing
-	if d.State.LeafCount() == 1 {
-		ancestry, err := d.ExportAncestry(leaf)
-		if err != nil {
-			return err
-		}
-		if ancestry != nil && len(ancestry.Fingerprints) > 0 {
-			routing = revtree.NewFingerprintRouting(*ancestry)
-		}
+	ancestryLeaf := leaf
+	if leaf.ID == d.State.Winner().ID {
+		ancestryLeaf = d.State.Leaves()[d.State.LeafCount()-1] // A wide document has an ancestry only for its last leaf.
+	}
+	ancestry, err := d.ExportAncestry(ancestryLeaf)
+	if err != nil {
+		return err
+	}
+	if ancestry != nil && len(ancestry.Fingerprints) > 0 {
+		routing = revtree.NewFingerprintRouting(*ancestry)
 	}
 	rest := document.AppendJSON(nil, d.ID, leaf, document.RenderOptions{
-		Path:        d.BuildPath(leaf.ID),
-		Routing:     routing,
-		IncludeData: func(attachment revtree.Attachment) bool { return !isStub[attachment.SHA256] },
+		Path:            d.BuildPath(leaf.ID),
+		Routing:         routing,
+		IdentifiesStubs: true,
+		IncludeData:     func(attachment revtree.Attachment) bool { return !isStub[attachment.SHA256] },
 		AppendData: func(rendered []byte, attachment revtree.Attachment) []byte {
 			if _, writeError := output.Write(rendered); err == nil {
 				err = cmp.Or(writeError, d.exportAttachment(output, &attachment))

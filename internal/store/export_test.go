@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"sync"
 	"testing"
@@ -51,4 +52,64 @@ func TestImportOfExportedLeavesReplacesAPrunedAncestor(t *testing.T) {
 	}))
 	_, err = writeEdit(newFixture(t).Database().WithAccess(Access{Name: "user", Read: parsed.Channels, Write: parsed.Channels}), edit)
 	require.NoError(t, err)
+}
+
+func TestImportOfSeveralExportedLeavesReplacesAPrunedAncestor(t *testing.T) {
+	for name, test := range map[string]struct {
+		branchCount                   int
+		isLive, isUploaded, isDeleted bool
+	}{
+		"resolved conflict":                  {branchCount: 1, isUploaded: true},
+		"resolved on the tablet":             {branchCount: 1},
+		"open conflict":                      {branchCount: 1, isLive: true, isUploaded: true},
+		"conflict on the tablet":             {branchCount: 1, isLive: true},
+		"wide":                               {branchCount: 20, isUploaded: true},
+		"wide on the tablet":                 {branchCount: 20},
+		"deleted":                            {branchCount: 1, isUploaded: true, isDeleted: true},
+		"resolved and deleted on the tablet": {branchCount: 1, isDeleted: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			hub, tablet := newFingerprintFixture(t, 0), newFingerprintFixture(t, 0)
+			first := hub.put("a", "first", "crew")
+			hub.put("a", "second", "crew")
+			hub.put("a", "third", "crew")
+			copyDocument(t, hub.Handle, tablet.Handle, "a", true)
+			for index := range test.branchCount {
+				path := []string{fmt.Sprint("2-b", index), first.String()}
+				if tablet.addBranch("a", []string{"crew"}, path...); !test.isLive {
+					tablet.apply(newStockEdit(t, nil, append([]string{fmt.Sprint("3-t", index)}, path...)...))
+				}
+			}
+			if test.isUploaded {
+				copyDocument(t, tablet.Handle, hub.Handle, "a", false)
+			}
+			for range 30 {
+				tablet.put("a", "moved", "other")
+			}
+			if test.isDeleted {
+				tablet.apply(Edit{ID: "a", Parent: tablet.getLeaves("a")[0], Deleted: true, Body: []byte("{}")})
+			}
+			var export strings.Builder
+			_, err := tablet.ExportLeaves("a", &export)
+			require.NoError(t, err)
+			lines, ancestor := strings.Split(export.String(), "\n")[1:test.branchCount+2], hub.getLeaves("a")[0]
+			importLines := func(lines []string) {
+				for _, line := range lines {
+					parsed, err := document.Parse([]byte(strings.TrimSuffix(line, ",")))
+					require.NoError(t, err)
+					hub.apply(Edit{ID: "a", Path: parsed.Path, Body: parsed.Body, Deleted: parsed.Deleted, Channels: parsed.Channels, Routing: parsed.Routing})
+				}
+			}
+			if test.isUploaded {
+				importLines(lines[1:])
+				requireEqual(t, "winner without the first line", hub.getLeaves("a")[0], ancestor)
+			}
+			for range 2 {
+				importLines(lines)
+				requireEqual(t, "leaves", hub.getLeaves("a"), tablet.getLeaves("a"))
+				hub.requireCurrentChannels("a", map[bool]string{false: "other", true: "crew"}[test.isDeleted])
+				hub.requireDeleteConflict("a", false)
+			}
+		})
+	}
 }

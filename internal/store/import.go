@@ -48,23 +48,33 @@ func (h *Handle) applyImportedEdit(t *transaction, c *change, edit *Edit) (revtr
 	return revision, nil
 }
 
-// applyDiscardedEdit applies a leaf of ExportLeaves as an extension of the leaves that its fingerprints name.
-func (h *Handle) applyDiscardedEdit(t *transaction, c *change, edit Edit) (revtree.RevisionID, error) {
-	ancestry := edit.Routing.Ancestry
+// applyDiscardedEdit applies a leaf of ExportLeaves. The winner routes as an extension of the leaves that the fingerprints name.
+// Any leaf of the export may be their descendant, so they are removed only once c contains all.
+func (h *Handle) applyDiscardedEdit(t *transaction, c *change, edit Edit) (revision revtree.RevisionID, err error) {
+	ancestry, wasHidden, previousDigest := edit.Routing.Ancestry, c.isHidden, c.state.Digest()
 	edit.Routing = nil
 	ancestors := ancestry.ListPrunedAncestors(c.id, c.state, edit.Path[0])
-	if len(ancestors) == 0 || c.isHidden {
-		return h.applyRoutedEdit(t, c, &edit, c.previous.Sequence)
-	}
+	isExtension := len(ancestors) > 0 && !wasHidden && !c.state.Contains(edit.Path[0])
 	write := h.beginWrite(c, &Edit{Path: slices.Concat(edit.Path, ancestors)})
-	revision, err := h.applyEdit(t, c, &edit)
-	if err == nil {
+	if isExtension {
+		revision, err = h.applyEdit(t, c, &edit)
+	} else {
+		revision, err = h.applyRoutedEdit(t, c, &edit, c.previous.Sequence)
+	}
+	if err != nil || wasHidden {
+		return revision, err
+	}
+	if ancestry.AppliesTo(c.id, c.state) {
 		t.mergeAncestry(c, ancestry, nil)
+	}
+	if isExtension {
 		write.Finish(c.state, revision)
+	}
+	if c.state.Digest() != previousDigest {
 		t.noteOwnEdit(c, revtree.Result{Changed: true})
 		c.isFromClient = true
 	}
-	return revision, err
+	return revision, nil
 }
 
 // errRoutingRefused is the ErrForbidden of checkImportedRouting.

@@ -8,7 +8,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/go-json-experiment/json/jsontext"
+
 	"github.com/portmere/coppice"
+	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/test/clustertest"
@@ -103,5 +106,47 @@ func TestLibraryDiscardsARefusedEdit(t *testing.T) {
 	require.ErrorIs(t, err, coppice.ErrNotFound)
 	if status, err := db.Status(); err != nil || !status.CaughtUp || len(status.Refused) > 0 {
 		t.Errorf("Status() = %+v, %v, expected it to be caught up", status, err)
+	}
+}
+
+func TestImportOfADiscardFindsTheRetainedContentOfAStub(t *testing.T) {
+	t.Parallel()
+	f := startSecuredFleet(t)
+	link := &f.tablet1.Config.Links[0]
+	link.OnDemand, link.Upstreams = true, []string{f.hub1.URL()}
+	require.NoError(t, f.tablet1.Restart(t.Context()))
+	first := f.putPhoto(f.hub1, "order-1", "", "pixels", "crew-1")
+	f.waitForLeaves(f.tablet1, "order-1", first)
+	refused, err := f.tablet1.Client().PutDocument(t.Context(), databaseName, "order-1", first, map[string]any{
+		"channels": []string{"crew-1", "crew-9"}, "_attachments": map[string]any{"photo": map[string]any{"stub": true}},
+	})
+	require.NoError(t, err)
+	f.waitForRefusal(f.tablet1, "order-1")
+	moved := f.putPhoto(f.hub1, "order-1", first, "replaced", "crew-2")
+	path := filepath.Join(t.TempDir(), "export.json")
+	f.runOn(f.tablet1, "", "discard", databaseName, "order-1", path)
+	requireExport(t, path, `"stub":true`)
+
+	t.Log("the stub gives the former crew no content, in that document or another")
+	export, err := os.ReadFile(path)
+	require.NoError(t, err)
+	formerCrew := f.newClient(f.hub1, client.Options{Token: f.readToken(f.tablet1)})
+	for _, id := range []string{"order-1", "order-2"} {
+		var results []struct {
+			Error string `json:"error"`
+		}
+		body := jsontext.Value(strings.NewReplacer("order-1", id, `,"crew-9"`, "").Replace(string(export)))
+		require.NoError(t, formerCrew.DoJSON(t.Context(), http.MethodPost, "/orders/_bulk_docs", body, &results))
+		if len(results) != 1 || results[0].Error != "missing_stub" {
+			t.Errorf("_bulk_docs for %s returned %v, expected missing_stub", id, results)
+		}
+	}
+
+	f.runOn(f.hub1, "", "import", databaseName, path)
+	f.waitForLeaves(f.hub1, "order-1", moved, refused)
+	var imported jsontext.Value
+	require.NoError(t, f.hub1.Client().DoJSON(t.Context(), http.MethodGet, "/orders/order-1?attachments=true&rev="+refused, nil, &imported))
+	if content := base64.StdEncoding.EncodeToString([]byte("pixels")); !strings.Contains(string(imported), content) {
+		t.Errorf("the imported revision is %s, expected the data %q", imported, content)
 	}
 }
