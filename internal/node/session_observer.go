@@ -242,6 +242,8 @@ func (o *sessionObserver) describeFailure(err error) readiness.Failed {
 		failure.Cause, failure.Reason = readiness.CauseDenied, fmt.Sprintf("a server rejects this node's credential: %.400s", response.Reason)
 	case isResponse && response.Kind == "service_unavailable":
 		failure.Cause, failure.Reason = readiness.CauseUnavailable, "a server cannot authenticate this node yet"
+	case o.isPeer && replicate.IsSelfSync(err):
+		failure.Cause = readiness.CauseSelf
 	case replicate.IsNotReady(err):
 		failure.Cause, failure.Reason = readiness.CauseUnready, "a server is not ready"
 	case errors.Is(err, store.ErrDiskFull) && o.session.hasUnmergedDocuments:

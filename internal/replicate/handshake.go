@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/portmere/coppice/internal/protocol"
@@ -82,6 +83,14 @@ func (e *Engine) buildHello(options *Options) *protocol.Hello {
 	return hello
 }
 
+const selfSyncReason = "cannot sync with itself"
+
+// IsSelfSync tells whether a server refused a session because it is the client's own database.
+func IsSelfSync(err error) bool {
+	reason, isClose := errors.AsType[*peerCloseError](err)
+	return isClose && strings.HasSuffix(reason.Reason, selfSyncReason)
+}
+
 // acceptHello validates the peer's Hello and, on a server, answers it.
 func (s *session) acceptHello(ctx context.Context, message protocol.Message, proposal *protocol.Proposal) error {
 	peer, ok := message.(*protocol.Hello)
@@ -92,7 +101,7 @@ func (s *session) acceptHello(ctx context.Context, message protocol.Message, pro
 		return err
 	}
 	if peer.GetCurrentEpochID() == s.local.GetCurrentEpochID()^s.filterKey {
-		return fmt.Errorf("database %q cannot sync with itself", s.database.Name())
+		return fmt.Errorf("database %q %s", s.database.Name(), selfSyncReason)
 	}
 	if err := s.expandHello(ctx, peer); err != nil {
 		return err

@@ -33,6 +33,7 @@ func (m *Machine) computeCoverage() Coverage {
 func (m *Machine) hasPulledEverySource() bool {
 	return !m.hasSource(func(s *source) bool {
 		isExcused := !m.hasLostData && !m.isCopy && (len(s.coverages) > 0 || s.contact == contactUnreachable && !s.hasAnswered)
+		isExcused = isExcused || s.isSelf && !s.hasAnswered
 		return !s.isComplete && len(s.coverages) < s.serverCount && !isExcused
 	})
 }

@@ -272,6 +272,8 @@ func (e Failed) apply(m *Machine) {
 		s.round.sawUnready, s.round.sawUnavailable = true, true
 	case CauseDenied:
 		s.round.denialReason = e.Reason
+	case CauseSelf:
+		s.isSelf = true
 	case CauseUnapplied:
 		m.setBlock(e.Reason)
 	}

@@ -30,6 +30,8 @@ type source struct {
 	isComplete bool
 	coverages  map[string]Coverage
 
+	// isSelf tells that the source's address has led to this node.
+	isSelf    bool
 	isHub     bool
 	isPulling bool
 	pullCount int
