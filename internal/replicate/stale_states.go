@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -33,11 +34,16 @@ func (r *removalRepeater) answerStaleStates(merge *frameMerge) error {
 	if !r.servesSubscriber() {
 		return nil
 	}
-	var ids []string
+	var ids, refusedIDs []string
 	for i := range merge.results {
 		if isStaleState(&merge.results[i]) {
 			ids = append(ids, merge.batch.Documents[i].ID)
+		} else if errors.Is(merge.results[i].Err, store.ErrForbidden) {
+			refusedIDs = append(refusedIDs, merge.batch.Documents[i].ID)
 		}
+	}
+	if err := r.database.QueryRemovals(refusedIDs); err != nil {
+		return err
 	}
 	for _, reply := range merge.otherReplies {
 		if reply.Kind == protocol.KindAbsent {

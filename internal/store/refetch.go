@@ -21,6 +21,7 @@ type refetchSet struct {
 	lost        lostAttachmentSet
 	unconfirmed unconfirmedQueue
 	repeated    repeatedRemovals
+	queries     removalQuerySet
 }
 
 func (s *refetchSet) find(id string) refetchRequest {
@@ -89,10 +90,10 @@ func (d *Database) markPending(id string) error {
 
 // ListDueRefetches returns up to limit ids above afterID, in order, that the sync layer must request
 // from the upstream with epoch: documents outside the subscription, pending removals and corrupt
-// documents. It omits the unconfirmedQueue. A limit of zero is unlimited.
+// documents. It omits the unconfirmedQueue. A limit of zero is unlimited. The last page also has the ids of QueryRemovals, once.
 func (d *Database) ListDueRefetches(epoch uint64, afterID string, limit int) ([]string, error) {
 	if !d.refetches.hasDueMarker(epoch) {
-		return nil, d.closed.Err()
+		return d.refetches.queries.extendWithDue(nil, limit), d.closed.Err()
 	}
 	bounds := kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindRefetch))
 	bounds.Lower = kv.ComputeSuccessor(d.space.AppendKey(nil, layout.KindRefetch, afterID))
@@ -105,7 +106,7 @@ func (d *Database) ListDueRefetches(epoch uint64, afterID string, limit int) ([]
 		}
 		return nil
 	})
-	return ids, err
+	return d.refetches.queries.extendWithDue(ids, limit), err
 }
 
 // reportCorruptDocument logs err and marks id, so that the sync layer fetches it from a peer.

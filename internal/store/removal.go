@@ -94,10 +94,14 @@ func (c *change) getLocation() residency.Location {
 }
 
 // updateStub records removal in an eviction marker or a corrupt record, for this node's clients. A document that
-// the node has never held leaves no record.
+// the node has never held leaves no record, except after QueryRemovals.
 func (t *transaction) updateStub(c *change, removal *Removal, origin uint64) (isChanged bool) {
 	switch {
 	case len(removal.VersionVector) == 0:
+	case !c.previous.Exists() && removal.Confirmed && len(removal.Channels) > 0 && t.database.refetches.queries.hasQuery(c.id):
+		t.storeRemoval(c, removal, origin)
+		c.removedHistory = sortChannels(removal.Channels)
+		return true
 	case !c.previous.Exists(), c.loadError == nil && c.evictedVersion.Dominates(removal.VersionVector):
 		c.refetch.action = refetchClear
 	case removal.Confirmed:

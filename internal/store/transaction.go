@@ -52,6 +52,8 @@ type change struct {
 	previousWinner revtree.Leaf
 	// evictedVersion is the version vector of an eviction marker.
 	evictedVersion revtree.VersionVector
+	// removedHistory is the channel history of an eviction marker that replaces no record.
+	removedHistory []string
 	// isHidden and isEvictedVersionReplicated are layout.FlagHidden and layout.FlagReplicated. hasOwnEdit is set by a
 	// change that did not come from an upstream.
 	isHidden, isEvictedVersionReplicated, hasOwnEdit bool
@@ -277,7 +279,7 @@ var recordBuffers = sync.Pool{New: func() any { return new([]byte) }}
 // buildNextHeader sets c.next, except for its sequence.
 func (c *change) buildNextHeader(subscription layout.ChannelSet) {
 	if winner := c.state.Winner(); winner == nil {
-		c.next = layout.Header{Flags: layout.FlagEvicted, Channels: layout.EncodeChannelList(c.getHistory(), nil)}
+		c.next = layout.Header{Flags: layout.FlagEvicted, Channels: layout.EncodeChannelList(revtree.UnionChannels(c.getHistory(), c.removedHistory), nil)}
 	} else {
 		c.next = buildHeader(c.state, c.getHistory())
 	}
