@@ -11,6 +11,3 @@
 **Test.** `TestMoveAndDeletionBetweenTwoCopiesRouteToTheLastHolder`.
 
 **Cost.** One version vector entry for each such tombstone, which an export omits. Only a channel that is new to the history is treated so, as with any stock branch.
-
-**Left.** Since the fix of bug 284, the edit goes to the former crew if a depot that lacks the order forwards it: the hub cannot tell its author from a reader.
-`TestLastHolderBeforeADeletionGetsItsEdit` is expected to fail there.

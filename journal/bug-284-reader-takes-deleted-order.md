@@ -9,18 +9,20 @@ and cannot do so behind a depot.
 
 The adopted channel also gave the reader write access, so a second request could move any document with an unseen revision, live ones included.
 
-**Fix.** A channel that a depot's transfer brings is stored as unconfirmed: it routes nothing and permits no write. A real holder confirms it with its next revision at a server that has the document.
+**Fix.** A depot that stores a stock revision of a document that it lacks records, in reserved version vector entries, the channels that its client only reads.
+The upstream adopts nothing if the document has had one of them.
 A depot's history query names its client's grants, and the upstream judges that client as its own. A reader is no longer exempt while a deletion is unrouted.
 
 A hub also adopted the channels that a foreign depot had marked as unconfirmed, and so published an edit in a channel that its author may not write. It now keeps the mark.
 
-**Rejected.** Removing only the routing by the fork leaves the second request. Refusing the depot's transfer fails its syncs for every real holder, which was bug 261.
+**Undone.** The first fix stored every channel of a depot's transfer as unconfirmed. Its tester showed three regressions in plain use: a partitioned depot's reassignment to such a channel
+was reverted, a crew could not return an order to it, and bug 269 was back behind the crew's own depot.
 
 **Tests.** `TestReaderTakesNoOrderInADeleteConflictThroughADepot`, `TestReaderOfAnUnseenRevisionMovesNoOrder`, `TestReaderTakesNoOrderFromItsLastHolder`, `TestHolderEditsAgainAfterItsDepotHasRelayedAnEdit`,
-`TestHubAdoptsNoChannelThatIsUnconfirmedOnTheDepot`.
+`TestReaderOfAnUnseenRevisionAddsNoBranch`, `TestLastHolderBeforeADeletionGetsItsEdit`, `TestHubAdoptsNoChannelThatIsUnconfirmedOnTheDepot`.
 
-**Cost.** Bug 269 is open again behind a depot that lacks the order. A handover back to an unconfirmed channel moves nothing if a foreign depot or one of 0.3.0 relays it.
-A real holder that also reads one of the order's channels, and writes none, is refused.
+**Cost.** Up to 16 entries for a document that such a client brings to a depot. A real holder is refused if it only reads one of the order's channels, as it already was at a hub,
+and through a depot also if it has over 16 read-only channels. The depot keeps that revision, and lists it as refused.
 
-**Left.** A transfer does not name its author, so the reader's branch is still stored through a depot that lacks the order, and can win. `TestReaderOfAnUnseenRevisionAddsNoBranch` is expected to fail there.
-An order that was deleted before its first copy still follows the latest fork through a depot, because its holders' edits are its only channels.
+**Left.** A depot of 0.3.0 records nothing, and no depot does for the transfer of a Coppice tablet, where that would change every state that such a tablet creates.
+`TestReadersTabletAddsNoBranchThroughADepot` is expected to fail.

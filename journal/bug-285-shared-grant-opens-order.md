@@ -9,10 +9,14 @@
 The deletion or handover of a migrated order made the same guess, and could publish a deleted order in the shared channel.
 
 **Fix.** The guess no longer enters the history. A reserved version vector entry records it with the credential's name, and it counts for that name alone, while a present or former grant has the channel.
-A holder of a migrated order that reads and writes only one channel still adopts it, since that is no guess.
+A holder that reads and writes only one channel still adopts it. The first version excepted creators, and its tester showed that a depot of 0.3.0 then refused their edits,
+and that the new crew could not return the order.
 
-The first version refused the creator's correction through its depot, whose transfer names no author. Further entries list the holder's channels, and a depot may relay those as unconfirmed.
+An earlier version refused the creator's correction through its depot, whose transfer names no author. Further entries list the holder's channels, and a revision that names one, and shares any id with the document, adopts it.
 
-**Tests.** `TestSharedGrantOfACreatorOpensNoOrder`, `TestHolderWithASharedGrantOpensTheOrderToNoOtherCrew`, `TestHolderWithASharedGrantPublishesNoMigratedTombstoneInIt`.
+**Tests.** `TestCrewReturnsAnOrderToItsFormerHolder`, `TestReaderOverwritesNoOrderOfACreatorWithASharedGrant`,
+`TestSharedGrantOfACreatorOpensNoOrder`, `TestHolderWithASharedGrantOpensTheOrderToNoOtherCrew`, `TestHolderWithASharedGrantPublishesNoMigratedTombstoneInIt`.
 
 **Cost.** Two to nine version vector entries for each such holder, which an export omits. If a holder with several channels moves a migrated, deleted order to a channel that it may not write, only administrators see it.
+Until a revision names the channel of a holder with several, that channel is new to the order: a depot of 0.3.0 refuses the holder, so does any server under another credential name,
+and a return of the order needs that channel's write grant.

@@ -81,12 +81,6 @@ func openMigratedDeletion(state *revtree.State) {
 	}
 }
 
-// HasOnlyAdoptedChannels reports whether state was deleted before any node saw its channels, and no server has moved it since.
-func HasOnlyAdoptedChannels(state *revtree.State) bool {
-	serverMoveCount := readRegister(state.VersionVector(), state.ChannelHistory()).rank / serverIncrement
-	return lacksAllChannels(state) || state.VersionVector().ReadUnroutedDeletion().Number > 0 && state.GetLastSeenGeneration(serverMoveCount) == 0
-}
-
 // followUnseenMove handles channels that the document had between its last seen revision and its deletion.
 // They receive the tombstone, and an edit that forks after that revision routes the document.
 func (s *snapshot) followUnseenMove(state *revtree.State, channels []string, sharedGeneration uint64) {

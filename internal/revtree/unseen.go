@@ -15,6 +15,10 @@ const (
 	entryHolderPrefix        = auxiliaryPrefix + "holder/"
 	entryHolderChannelPrefix = auxiliaryPrefix + "holder-channel/"
 	maxHolderChannels        = 8
+	firstHolderChannel       = 2
+	// entryReadOnlyPrefix precedes a channel of RecordReadOnlyChannels. By itself it stands for all.
+	entryReadOnlyPrefix = auxiliaryPrefix + "read-only/"
+	maxReadOnlyChannels = 16
 
 	// entryHasUnconfirmed is 1 if a channel has an entry under entryConfirmationPrefix.
 	entryHasUnconfirmed     = auxiliaryPrefix + "unconfirmed"
@@ -53,6 +57,7 @@ func (s *State) RaiseLastSeenGeneration(serverMoveCount, generation uint64) {
 // RecordHolder records that the credential name has held an unseen revision, possibly in one of channels, which is not empty.
 func (s *State) RecordHolder(name string, channels []string) {
 	s.raiseReservedNumber(formatHolderName(name, channels[0]), 1)
+	s.raiseReservedNumber(entryHolderChannelPrefix+channels[0], firstHolderChannel)
 	for _, channel := range channels[:min(len(channels), maxHolderChannels)] {
 		s.raiseReservedNumber(entryHolderChannelPrefix+channel, 1)
 	}
@@ -61,6 +66,28 @@ func (s *State) RecordHolder(name string, channels []string) {
 // HasHolderChannel reports whether channel was among the first maxHolderChannels of a RecordHolder.
 func (s *State) HasHolderChannel(channel string) bool {
 	return s.versionVector.getReservedNumber(entryHolderChannelPrefix+channel) > 0
+}
+
+// IsFirstHolderChannel reports whether channel was the first one of a RecordHolder.
+func (s *State) IsFirstHolderChannel(channel string) bool {
+	return s.versionVector.getReservedNumber(entryHolderChannelPrefix+channel) == firstHolderChannel
+}
+
+// RecordReadOnlyChannels records that the sender of a revision reads channels, or with readsAll every channel, without their write grant.
+func (s *State) RecordReadOnlyChannels(channels []string, readsAll bool) {
+	if readsAll || len(channels) > maxReadOnlyChannels {
+		channels = []string{""}
+	}
+	for _, channel := range channels {
+		s.raiseReservedNumber(entryReadOnlyPrefix+channel, 1)
+	}
+}
+
+// HasReadOnlyChannel reports whether State.RecordReadOnlyChannels has recorded one of channels.
+func (s VersionVector) HasReadOnlyChannel(channels []string) bool {
+	return slices.ContainsFunc(channels, func(channel string) bool {
+		return s.getReservedNumber(entryReadOnlyPrefix)+s.getReservedNumber(entryReadOnlyPrefix+channel) > 0
+	})
 }
 
 // HasHolder reports whether RecordHolder was called with name, and with channel as the first one.

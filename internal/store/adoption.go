@@ -13,8 +13,8 @@ import (
 
 // The channel history of a migrated document lacks the channels of its earlier revisions, so the write rules would refuse
 // their holders. A sender that shows the id of one has held it. Its channels are adopted, and its revision is judged again.
-// Any other channel that the revision names is stored as unconfirmed, and grants nothing. So is each channel that a
-// depot relays, because the depot's client may be a mere reader, which has those ids too.
+// Any other channel that the revision names is stored as unconfirmed, and grants nothing.
+// A mere reader has those ids too, so a depot that lacks the document records what its client only reads.
 
 // A holderProof is what adoptChannels has established about the sender of one refused document.
 type holderProof struct {
@@ -31,9 +31,9 @@ func (h *Handle) withHolderProofs(proofs map[string]*holderProof) *Handle {
 	return &lenient
 }
 
-// adoptChannels records that h has held id in channels, if one of paths proves that. isRelayed is set if the grants of h are
-// not the author's. proof is nil if the refusal of paths stands.
-func (h *Handle) adoptChannels(id string, channels []string, paths [][]revtree.RevisionID, isRelayed bool, point *durabilityPoint) (proof *holderProof, err error) {
+// adoptChannels records that h has held id in channels, if one of paths proves that. relayed is nil unless h is a depot
+// that forwards paths with that version vector. proof is nil if the refusal of paths stands.
+func (h *Handle) adoptChannels(id string, channels []string, paths [][]revtree.RevisionID, relayed revtree.VersionVector, point *durabilityPoint) (proof *holderProof, err error) {
 	if validateChannels(channels) != nil {
 		return nil, nil
 	}
@@ -46,21 +46,16 @@ func (h *Handle) adoptChannels(id string, channels []string, paths [][]revtree.R
 			return err
 		}
 		granted := h.selectHolderChannels(channels)
-		sharedGeneration := t.findUnseenGeneration(c, paths, h.mayHaveSentRevision(c, granted, isRelayed))
+		sharedGeneration := t.findUnseenGeneration(c, paths, h.mayHaveSentRevision(c, granted, relayed != nil))
 		// A reader has the ids from this node, so they prove nothing.
 		isReader := h.read.MeetsHistory(c.encodeConfirmedHistory())
 		switch {
-		case sharedGeneration == 0:
-		case isRelayed && !residency.HasOnlyAdoptedChannels(c.state):
-			proof = &holderProof{}
-			if !isReader {
-				proof = &holderProof{channels: granted, unconfirmedChannels: channels}
-			}
+		case relayed != nil && relayed.HasReadOnlyChannel(c.encodeConfirmedHistory().GetHistory()):
 			return c.pruned.readError
-		case isReader && !isRelayed:
+		case sharedGeneration == 0, isReader && (relayed == nil || c.state.VersionVector().ReadUnroutedDeletion().Number == 0):
 		case len(granted) > 0:
 			t.noteOwnEdit(c, revtree.Result{Changed: residency.AdoptChannels(c.state, granted, sharedGeneration)})
-		case slices.ContainsFunc(paths, func(path []revtree.RevisionID) bool { return !c.state.Contains(path[0]) }):
+		case !h.access.WriteAll && slices.ContainsFunc(paths, func(path []revtree.RevisionID) bool { return !c.state.Contains(path[0]) }):
 			t.noteOwnEdit(c, revtree.Result{Changed: h.recordHolder(c, sharedGeneration)})
 		}
 		held, err := h.listHeldChannels(c)
@@ -88,8 +83,15 @@ func (t *transaction) findUnseenGeneration(c *change, paths [][]revtree.Revision
 // mayHaveSentRevision reports whether c may have a revision from a holder with the grants of h, whose channels it has not adopted.
 // That holder's next revision, which names channels, forks from a seen one.
 func (h *Handle) mayHaveSentRevision(c *change, channels []string, isRelayed bool) bool {
-	return c.state.GetUnseenGeneration() > 0 && (len(h.selectOwnChannels(c.state.ListUnconfirmedChannels())) > 0 ||
-		slices.ContainsFunc(channels, c.state.HasHolderChannel) || isRelayed && slices.ContainsFunc(h.access.Read, c.state.HasHolderChannel))
+	return slices.ContainsFunc(channels, c.state.HasHolderChannel) || isRelayed && slices.ContainsFunc(h.access.Read, c.state.IsFirstHolderChannel)
+}
+
+// recordReadOnlyChannels follows a replicated edit. The upstream may know c under a channel that h only reads, and must then adopt nothing for h.
+func (h *Handle) recordReadOnlyChannels(c *change) {
+	if h.database.engine.store.options.Profile != ProfileTablet && h.database.isDownstream() && c.isLocalCreation() && !h.access.WriteAll && !h.hasFetchedHistory {
+		isWritable := func(channel string) bool { return h.write.Contains([]byte(channel)) }
+		c.state.RecordReadOnlyChannels(slices.DeleteFunc(slices.Clone(h.access.Read), isWritable), h.access.ReadAll)
+	}
 }
 
 // selectHolderChannels is selectOwnChannels, except that a depot that reads none of channels forwards for a roaming holder, whose grants it has checked.
@@ -101,12 +103,12 @@ func (h *Handle) selectHolderChannels(channels []string) []string {
 	return own
 }
 
-// recordHolder serves a deletion or a handover, which names no channel of its sender. A sender with one grant has received the document under it.
+// recordHolder serves a deletion or a handover, which names no channel of its sender. A sender with one grant has held the document under it.
 // Otherwise the channel is a guess, which other crews may share, so it counts for the name of h alone.
 // sharedGeneration is 0 for a creator. The result reports whether c has changed.
 func (h *Handle) recordHolder(c *change, sharedGeneration uint64) bool {
 	own := h.selectOwnChannels(sortChannels(h.access.Write))
-	if len(own) == 1 && sharedGeneration > 0 {
+	if len(own) == 1 {
 		return residency.AdoptChannels(c.state, own, sharedGeneration)
 	}
 	return len(own) > 0 && residency.AdoptHolder(c.state, h.access.Name, own, sharedGeneration)
@@ -165,7 +167,7 @@ func (h *Handle) adoptRefusedEdits(edits []Edit, results []WriteResult, point *d
 		if len(edit.Path) == 0 || !errors.Is(results[index].Err, ErrForbidden) {
 			continue
 		}
-		proof, err := h.adoptChannels(edit.ID, edit.Channels, [][]revtree.RevisionID{edit.Path}, false, point)
+		proof, err := h.adoptChannels(edit.ID, edit.Channels, [][]revtree.RevisionID{edit.Path}, nil, point)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -189,7 +191,11 @@ func (h *Handle) adoptRefusedTransfers(batch MergeBatch, results []MergeResult) 
 			continue // The refusal stands.
 		}
 		channels := revtree.SubtractChannels(transfer.ChannelHistory(), transfer.ListUnconfirmedChannels())
-		proof, err := h.adoptChannels(incoming.ID, channels, transfer.ListPaths(), batch.FromDepot && h.access.WriteAll || h.isDepot(), new(durabilityPoint))
+		var relayed revtree.VersionVector
+		if batch.FromDepot && h.access.WriteAll || h.isDepot() {
+			relayed = append(revtree.VersionVector{}, transfer.VersionVector()...)
+		}
+		proof, err := h.adoptChannels(incoming.ID, channels, transfer.ListPaths(), relayed, new(durabilityPoint))
 		if err != nil {
 			return err
 		}
@@ -234,23 +240,6 @@ func (h *Handle) checkConfirmations(c *change, transfer *revtree.Transfer) error
 		}
 	}
 	return nil
-}
-
-// checkRelayedChannels refuses a new channel from a sender with WriteAll that reads only unconfirmed channels of c.
-func (h *Handle) checkRelayedChannels(c *change, transfer *revtree.Transfer) error {
-	unconfirmed := c.state.ListUnconfirmedChannels()
-	if len(unconfirmed) == 0 || !h.access.WriteAll || h.holderProofs[c.id] != nil {
-		return nil
-	}
-	if unconfirmed = revtree.SubtractChannels(unconfirmed, transfer.ListConfirmedChannels(unconfirmed)); len(h.selectOwnChannels(unconfirmed)) == 0 {
-		return nil
-	}
-	history := channelHistory{c.id, true, c.encodeConfirmedHistory()}
-	if h.findAttestations != nil {
-		attested := h.extendHistory(history, h.findAttestations(c.id)).channels.GetHistory()
-		history.channels = layout.EncodeChannelList(revtree.UnionChannels(history.channels.GetHistory(), revtree.SubtractChannels(attested, unconfirmed)), nil)
-	}
-	return h.checkWriteRules(history, revtree.SubtractChannels(transfer.ChannelHistory(), c.getHistory()))
 }
 
 // buildGrantCheck returns whether h may add a channel to c as a confirmed one.

@@ -9,7 +9,7 @@ import (
 )
 
 var (
-	crewDepotAccess = Access{Name: "crew-depot", Read: []string{"crew"}, WriteAll: true, Tier: TierDepot}
+	crewDepotAccess = Access{Name: "crew-depot", Read: []string{"bulletins", "crew"}, WriteAll: true, Tier: TierDepot}
 	// sharedGrantAccess shares its first channel with other crews.
 	sharedGrantAccess = Access{Name: "holder", Read: []string{"bulletins", "crew"}, Write: []string{"bulletins", "crew", "next"}}
 )
@@ -142,9 +142,6 @@ func TestHubAdoptsNoChannelThatIsUnconfirmedOnTheDepot(t *testing.T) {
 
 func TestLastHolderBeforeADeletionGetsItsEdit(t *testing.T) {
 	runOnEachRoute(t, func(t *testing.T, hub *fixture, push func(Access, Edit) bool) {
-		if strings.HasSuffix(t.Name(), "depot") {
-			knownbug.ExpectFailure(t, 269, "Audience = [seen], expected [crew]")
-		}
 		hub.addBranch("a", []string{"seen"}, "1-a")
 		hub.apply(newStockEdit(t, nil, "3-t", "2-b", "1-a"))
 		requireEqual(t, "edit is stored", push(handoverAccess, newStockEdit(t, []string{"crew"}, "3-edit", "2-b", "1-a")), true)
@@ -155,9 +152,6 @@ func TestLastHolderBeforeADeletionGetsItsEdit(t *testing.T) {
 func TestReaderOfAnUnseenRevisionAddsNoBranch(t *testing.T) {
 	reader := Access{Name: "reader", Read: []string{"crew", "owner"}, Write: []string{"crew"}}
 	runOnEachRoute(t, func(t *testing.T, hub *fixture, push func(Access, Edit) bool) {
-		if strings.HasSuffix(t.Name(), "depot") {
-			knownbug.ExpectFailure(t, 284, "edit is stored = true")
-		}
 		migrateOrder(t, hub)
 		requireEqual(t, "deletion is stored", push(reader, newStockEdit(t, nil, "2-t", "1-a")), false)
 		requireEqual(t, "edit is stored", push(reader, newStockEdit(t, []string{"crew"}, "2-x", "1-a")), false)
@@ -174,4 +168,37 @@ func TestReaderPushesNoRevisionWithoutChannels(t *testing.T) {
 		requireEqual(t, "edit is stored", push(reader, edit), false)
 		requireEqual(t, "writer's edit is stored", push(buildAccess("owner"), edit), true)
 	})
+}
+
+func TestReaderOverwritesNoOrderOfACreatorWithASharedGrant(t *testing.T) {
+	creator := Access{Name: "creator", Read: []string{"crew", "home"}, Write: []string{"crew", "home", "next"}}
+	reader := Access{Name: "reader", Read: []string{"crew", "next"}, Write: []string{"crew"}}
+	runOnEachRoute(t, func(t *testing.T, hub *fixture, push func(Access, Edit) bool) {
+		require.NoError(t, uploadEdit(t, hub.db.WithAccess(creator), newStockEdit(t, []string{"next"}, "2-b", "1-a"), false))
+		requireEqual(t, "edit is stored", push(reader, newStockEdit(t, []string{"crew"}, "3-x", "2-b", "1-a")), false)
+	})
+}
+
+func TestCrewReturnsAnOrderToItsFormerHolder(t *testing.T) {
+	for _, isCreator := range []bool{false, true} {
+		hub := newServerFixture(t, ProfileServer)
+		if isCreator {
+			require.NoError(t, uploadEdit(t, hub.db.WithAccess(handoverAccess), newStockEdit(t, []string{"next"}, "2-m", "1-a"), false))
+		} else {
+			hub.addBranch("a", []string{"next"}, "2-m", "1-a")
+			uploadCreationAfterHandover(t, hub)
+		}
+		_, err := writeEdit(hub.db.WithAccess(buildAccess("next")), newEdit("a", parsePath(t, "2-m")[0], "returned", "crew"))
+		require.NoError(t, err)
+		hub.requireCurrentChannels("a", "crew")
+	}
+}
+
+func TestReadersTabletAddsNoBranchThroughADepot(t *testing.T) {
+	knownbug.ExpectFailure(t, 284, "expected forbidden")
+	hub, depot := newServerFixture(t, ProfileServer), newDepot(t)
+	migrateOrder(t, hub)
+	reader := depot.db.WithAccess(Access{Name: "reader", Read: []string{"crew", "owner"}, Write: []string{"crew"}})
+	require.NoError(t, uploadEdit(t, reader, newStockEdit(t, []string{"crew"}, "2-x", "1-a"), true))
+	require.ErrorIs(t, copyDocument(t, depot.Handle, hub.db.WithAccess(depotAccess), "a", false).Err, ErrForbidden)
 }

@@ -72,12 +72,12 @@ func (h *Handle) adoptQuerySender(query *HistoryQuery, point *durabilityPoint) (
 		return nil, nil, nil
 	}
 	paths := [][]revtree.RevisionID{query.Path}
-	sender, err := h.database.WithAccess(access).adoptChannels(query.ID, sortChannels(query.Channels), paths, false, point)
+	sender, err := h.database.WithAccess(access).adoptChannels(query.ID, sortChannels(query.Channels), paths, nil, point)
 	if err != nil || sender == nil || len(sender.channels) == 0 {
 		return nil, nil, err
 	}
 	if h.access.WriteAll {
-		forwarder, err = h.adoptChannels(query.ID, nil, paths, true, point)
+		forwarder, err = h.adoptChannels(query.ID, nil, paths, revtree.VersionVector{}, point)
 	}
 	return forwarder, sender.channels, err
 }

@@ -79,6 +79,7 @@ func (h *Handle) applyRoutedEdit(t *transaction, c *change, edit *Edit, startSeq
 	if edit.Path != nil {
 		write.FinishRecordedResolution(c.state, revision)
 		write.RecordReplicatedCancellation(c.state, revision)
+		cmp.Or(h.current, h).recordReadOnlyChannels(c)
 	}
 	h.withholdUnconfirmedChannels(c, &write, nil)
 	if leaf := c.state.Leaf(revision); leaf != nil && edit.Path != nil && h.mayOmitFormerChannels(c, leaf) {
@@ -156,7 +157,7 @@ func (h *Handle) checkForwardedState(t *transaction, c *change, transfer *revtre
 
 // beginMerge returns an error that wraps ErrForbidden if transfer cannot be routed yet.
 func (h *Handle) beginMerge(t *transaction, c *change, transfer *revtree.Transfer, batch *MergeBatch) (residency.Merge, error) {
-	if err := cmp.Or(h.checkForwardedState(t, c, transfer, batch), h.checkConfirmations(c, transfer), h.checkRelayedChannels(c, transfer)); err != nil {
+	if err := cmp.Or(h.checkForwardedState(t, c, transfer, batch), h.checkConfirmations(c, transfer)); err != nil {
 		return residency.Merge{}, err
 	}
 	sender := residency.SenderForeignDevice
