@@ -29,7 +29,7 @@ type Expander struct {
 }
 
 // Expand returns a new transfer with the sender's exact state of the document id, or nil if local
-// lacks something that entry refers to, or if its paths are too short to reach a local leaf.
+// lacks something that entry refers to, or if its paths are too short to reach a local leaf or path.
 // The transfer is as untrusted as the entry.
 func (x *Expander) Expand(entry *Entry, id string, local Local) []byte {
 	if (local.Fork == nil || !x.buildResult(entry, id, local.Fork)) && !x.buildResult(entry, id, local.State) {
@@ -44,7 +44,7 @@ func (x *Expander) Expand(entry *Entry, id string, local Local) []byte {
 	if entry.hasAllPaths() {
 		return x.result.AppendTransfer(make([]byte, 0, size))
 	}
-	if !x.parseLocal(local.State) && local.Digest != 0 || x.mayOmitLocalAncestor(entry) {
+	if !x.parseLocal(local.State) && local.Digest != 0 || x.mayOmitLocalAncestor(entry) || x.hasDetachedPath(entry) {
 		return nil
 	}
 	return x.result.AppendConditionalTransfer(make([]byte, 0, size), local.Digest)
@@ -177,6 +177,19 @@ func (x *Expander) buildLeaf(entry *Entry, id string, index int) bool {
 			if isFound {
 				return true
 			}
+		}
+	}
+	return false
+}
+
+// hasDetachedPath reports whether entry omits older ids of a new leaf that no local path supplies.
+func (x *Expander) hasDetachedPath(entry *Entry) bool {
+	for index := range entry.leaves {
+		l := &entry.leaves[index]
+		if l.flags&(leafIsSent|leafPathIsComplete) == leafIsSent && !slices.ContainsFunc(x.local.Leaves, func(local revtree.EncodedLeaf) bool {
+			return local.ID == l.encoded.ID || l.encoded.FindForkGeneration(&local) > 0 || local.ListsAncestor(l.encoded.ID)
+		}) {
+			return true
 		}
 	}
 	return false
