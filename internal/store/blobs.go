@@ -110,12 +110,24 @@ func (h *Handle) EstimateDiskBytes() uint64 {
 // PutBlob stores content durably and pins it until release is called. It returns ErrDiskFull, and
 // stores nothing, if the content would take the free space below the reserve.
 func (d *Database) PutBlob(content io.Reader) (info blob.Info, release func(), err error) {
-	info, release, err = d.blobs.Put(content)
-	// Any other error may be that of content, and is returned unchanged.
-	if errors.Is(err, blob.ErrUnavailable) || errors.Is(err, kv.ErrSystemDiskFull) || errors.Is(err, kv.ErrSystemQuotaExceeded) {
+	source := sourceReader{Reader: content}
+	info, release, err = d.blobs.Put(&source)
+	if !source.hasFailed && !errors.Is(err, blob.ErrTooLarge) {
 		err = kv.ClassifyError(err)
 	}
 	return info, release, err
+}
+
+// sourceReader records whether its Reader has failed.
+type sourceReader struct {
+	io.Reader
+	hasFailed bool
+}
+
+func (r *sourceReader) Read(buffer []byte) (int, error) {
+	length, err := r.Reader.Read(buffer)
+	r.hasFailed = err != nil && err != io.EOF
+	return length, err
 }
 
 // readProtectedDocuments is readDocuments, and keeps the blobs of the documents on disk until releaseAll(releases).
