@@ -33,6 +33,10 @@ func NewPlan(handle *store.Handle, request *Request) (*Plan, error) {
 	usable := listUsableIndexes(defined, request)
 	plan := new(Plan)
 	if request.DesignID != "" || request.IndexName != "" {
+		// A name that an app has defined never selects a replicated index, whose filter may differ.
+		if slices.ContainsFunc(defined, func(n index.Named) bool { return n.DesignID == "" && request.prefers(n) }) {
+			usable = slices.DeleteFunc(usable, func(n index.Named) bool { return n.DesignID != "" && request.prefers(n) })
+		}
 		if preferred := slices.DeleteFunc(slices.Clone(usable), func(n index.Named) bool { return !request.prefers(n) }); len(preferred) > 0 {
 			usable = preferred
 		} else {

@@ -24,7 +24,7 @@ type indexDefinitions struct {
 }
 
 // ListIndexes returns the local indexes by name, then those in the winners of all design documents by
-// id and name. The caller must not modify the result.
+// id and name, except those with both names of a local one. The caller must not modify the result.
 func (d *Database) ListIndexes() ([]index.Named, error) {
 	loaded := &indexDefinitions{designVersion: d.indexes.designVersion.Load()}
 	if cached := d.indexes.definitions.Load(); cached != nil && cached.designVersion == loaded.designVersion {
@@ -36,9 +36,13 @@ func (d *Database) ListIndexes() ([]index.Named, error) {
 			loaded.indexes[number].DesignID, loaded.indexes[number].Name = designID, name
 		}
 	}
+	local := loaded.indexes
+	isOverridden := func(replicated index.Named) bool {
+		return slices.ContainsFunc(local, func(n index.Named) bool { return n.DesignID == replicated.DesignID && n.Name == replicated.Name })
+	}
 	if err := d.WithAccess(FullAccess).VisitDesignDocuments(func(id string, winner *revtree.Leaf) {
 		if design := index.ParseDesign(winner.Body); design != nil {
-			loaded.indexes = append(loaded.indexes, design.ListIndexes(id)...)
+			loaded.indexes = append(loaded.indexes, slices.DeleteFunc(design.ListIndexes(id), isOverridden)...)
 		}
 	}); err != nil {
 		return nil, err

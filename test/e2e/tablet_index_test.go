@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/portmere/coppice"
+	"github.com/portmere/coppice/internal/cluster"
 	"github.com/portmere/coppice/internal/config"
 	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/test/require"
@@ -84,5 +86,32 @@ func TestIndexFromBeforeTheFirstLinkFailsNoSync(t *testing.T) {
 		expectText(t, runOnNode(t, n, 0, "index", "list", database), role+"-due")
 		runOnNode(t, n, 0, "index", "delete", database, role+"-due")
 		runOnNode(t, n, 0, "sync", database)
+	}
+}
+
+func TestLocalIndexOverridesAReplicatedOneOfItsName(t *testing.T) {
+	t.Parallel()
+	c, fleet := addFleet(t, 1, 0, 1)
+	require.NoError(t, c.Start(t.Context()))
+	hub, tablet := fleet.Hubs[0], fleet.Tablets[0]
+	link := tablet.Config.Links[0]
+	channels := fmt.Sprintf(`"channels":[%q]`, link.Channels[0])
+	createIndex := func(n *cluster.Node, members string) {
+		require.NoError(t, n.Client().DoJSON(t.Context(), http.MethodPost, "/orders/_index", []byte(`{"ddoc":"jobs","name":"jobs",`+members+`}`), nil))
+	}
+	createIndex(hub, channels+`,"index":{"fields":["due"],"partial_filter_selector":{"status":"open"}}`)
+	runOnNode(t, hub, 0, "put", database, "finished", `{`+channels+`,"status":"done","due":1}`)
+	runOnNode(t, tablet, 0, "sync", database)
+
+	createIndex(tablet, `"index":{"fields":["due","status"],"partial_filter_selector":{"status":"done"}}`)
+	expectText(t, runOnNode(t, tablet, 0, "find", database, `{"due":1,"status":{"$exists":true}}`, "--index", "jobs"), "finished")
+
+	db := openApp(t, t.TempDir(), database)
+	require.NoError(t, db.Enroll(runOnNode(t, hub, 0, "credential", "issue", "app", "--database", database, "--read", link.Channels[0], "--upstream", hub.URL())))
+	_, err := db.Sync(t.Context(), nil)
+	require.NoError(t, err)
+	require.NoError(t, db.CreateIndex(coppice.Index{Name: "jobs", Fields: []string{"due", "status"}, Filter: `{"status":"done"}`}))
+	if page, err := db.Find(t.Context(), coppice.Query{Selector: `{"due":1,"status":{"$exists":true}}`, Index: "jobs"}); err != nil || len(page.Documents) != 1 {
+		t.Errorf("Find() = %d documents, %v, expected 1", len(page.Documents), err)
 	}
 }
