@@ -49,7 +49,7 @@ func (l Ledger) MeasureBacklog(handle *store.Handle, channels []string) (Backlog
 		isCounted[entry.ID] = true
 	}
 	for _, entry := range newest.Unmerged {
-		if entry.IsPending() {
+		if entry.IsPending() && !l.isRedundantTransfer(handle, entry, newest.Epoch) {
 			isCounted[entry.ID] = true
 		}
 	}

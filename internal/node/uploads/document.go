@@ -3,6 +3,7 @@ package uploads
 import (
 	"slices"
 
+	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -39,7 +40,7 @@ func (l Ledger) GetDocumentStatus(handle *store.Handle, id string) (DocumentStat
 	}
 	for _, deferral := range slices.Concat(newest.Unmerged, newest.Relayed.Listed) {
 		switch {
-		case deferral.ID != id:
+		case deferral.ID != id, l.isRedundantTransfer(handle, deferral, newest.Epoch):
 		case deferral.IsInTransfer():
 			status.State = StatePending
 		case deferral.IsPending():
@@ -55,6 +56,17 @@ func (l Ledger) GetDocumentStatus(handle *store.Handle, id string) (DocumentStat
 
 func (l Ledger) isFromServer(entry store.Entry) bool {
 	return entry.Origin != 0 && slices.ContainsFunc(l, func(r Record) bool { return r.Epoch == entry.Origin || slices.Contains(r.EarlierEpochs, entry.Origin) })
+}
+
+// isRedundantTransfer reports whether the server of epoch is still receiving a state that another server, a hub, has sent or acknowledged.
+func (l Ledger) isRedundantTransfer(handle *store.Handle, deferral replicate.Deferral, epoch uint64) bool {
+	return deferral.IsInTransfer() && slices.ContainsFunc(l, func(r Record) bool {
+		if r.Epoch == epoch || !r.IsHub || r.IsUnverified || r.PrecedesRefusal {
+			return false
+		}
+		entry, err := findLatestEntry(handle, deferral.ID) // After an error, the document stays pending.
+		return err == nil && (Ledger{r}.isFromServer(entry) || entry.Sequence <= r.Through && r.UnmergedCount == 0)
+	})
 }
 
 // IsUnanswered tells that entry is a change that no server has seen. A refusal of its document concerns an earlier state.

@@ -1,0 +1,17 @@
+# Bug 310: a failover made uploaded documents pending or refused
+
+**Found by** the tester of recorded histories. A tablet that had caught up with the hub failed over to a cut-off depot, began to give it photos, and lost its network. `pending_edits` rose from 0 to 6.
+A tablet that may only read listed an order as refused that it had only downloaded.
+
+**Cause.** The status took the unmerged documents of the newest acknowledgement, whatever another server held.
+
+**Fix.** A document that is in transfer to one server is not pending if another, a hub, has sent or acknowledged its current state.
+
+**Test.** `TestInterruptedFailoverMakesNoUploadedDocumentPending`.
+
+**Cost.** The status reads each listed document that is in transfer. If that hub has lost the state unnoticed, the document stays `uploaded` during the transfer, as it was before the failover.
+
+**Left.** The reader's refusal, which ends at a sync after the depot has caught up. `TestReaderAtALaggingDepotHasNoRefusedDocument` is expected to fail.
+
+**Attempt that failed.** The same rule for refusals passed that test. But a depot gives the same answer if its hub was restored without the order, and the reader then reported nothing about the only copy:
+`TestReaderWithTheOnlyCopyReportsItsRefusal`. A transfer repairs that case by itself, and a refusal does not.
