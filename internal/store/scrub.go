@@ -11,6 +11,7 @@ import (
 
 	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/integrity"
+	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/kv"
 )
 
@@ -121,11 +122,33 @@ func (s *Store) scrubDatabases() error {
 		if d := g.databases[name]; err == nil && len(report.Problems) > 0 {
 			err = d.commitKeys(d.markIndexesObsolete)
 		}
+		if err == nil {
+			err = g.databases[name].scrubUnreferencedBlobs()
+		}
 	}
 	if len(report.Problems) > 0 && s.getAlarmState().EventCount == 0 {
 		s.RecordDamage(DamageEvent{Problem: report.Problems[0], IsLossless: true}) // Every document is readable.
 	}
 	return err
+}
+
+// scrubUnreferencedBlobs corrects or quarantines the files that no document has. A document that
+// returns after a rebuild, or an offline edit, would use such a file without reading it.
+func (d *Database) scrubUnreferencedBlobs() error {
+	isReferenced := make(map[[32]byte]bool)
+	// After an unreadable document, the remaining files are verified a second time.
+	_ = d.read(func(r *reader) error {
+		return r.visitAttachments(context.Background(), func(attachment *revtree.Attachment) { isReferenced[attachment.SHA256] = true })
+	})
+	return d.blobs.List(func(sha [32]byte, _ int64) error {
+		if isReferenced[sha] {
+			return nil
+		}
+		if _, err := d.blobs.VerifyOrRepair(sha); !isLostBlob(err) {
+			return err
+		}
+		return nil
+	})
 }
 
 // rereadDocument reads all of a damaged document. That corrects an attachment if possible, and otherwise raises
