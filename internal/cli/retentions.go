@@ -31,7 +31,10 @@ func (e *exporter) exportRetentions(ctx context.Context, output io.Writer) error
 		}
 		for _, listed := range page {
 			retention := dump.Retention{Key: listed.Key, Seconds: listed.Seconds}
-			if sha, id, hasContent := listed.DecodeContentKey(); hasContent {
+			if sha, id, hasContent := listed.DecodeContentKey(); listed.IsLost {
+				fmt.Fprintf(e.diagnostics, "document %q: a removed attachment that the server retains was not exported: its file is lost\n", id)
+				continue
+			} else if hasContent {
 				retention.Data, err = e.downloadContent(ctx, fmt.Sprintf("%s?id=%s&sha256=%x&length=%d", path, url.QueryEscape(id), sha, listed.Length))
 				if remote.GetStatusCode(err) == http.StatusNotFound {
 					fmt.Fprintf(e.diagnostics, "document %q: a removed attachment that the server retains was not exported: %v\n", id, err)

@@ -91,9 +91,13 @@ func (s *Store) streamBackup(ctx context.Context, destination io.Writer, holdNam
 	cancel()
 	<-finished
 	if errors.Is(err, ErrCorruption) || errors.Is(err, blob.ErrCorruption) || errors.Is(err, blob.ErrNotFound) {
-		_, scrubError := s.checkInvariants((*Database).rereadDocument)
+		damagedIDs := make(map[*Database][]string)
+		_, scrubError := s.checkInvariants(func(d *Database, id string) {
+			d.rereadDocument(id)
+			damagedIDs[d] = append(damagedIDs[d], id)
+		})
 		for _, d := range g.databases {
-			d.recordReportedLosses()
+			d.recordReportedLosses(damagedIDs[d])
 		}
 		return errors.Join(err, scrubError)
 	}

@@ -18,17 +18,28 @@ func buildReportedLossKey(sha [32]byte, id string) string {
 	return reportedLossPrefix + string(sha[:]) + id
 }
 
-// recordReportedLosses follows the scrub of a failed backup.
-func (d *Database) recordReportedLosses() {
+// recordReportedLosses follows the scrub of a failed backup, which has found damagedIDs. They may be hidden.
+func (d *Database) recordReportedLosses(damagedIDs []string) {
 	if d.engine.store.Damage() == nil {
 		return
 	}
 	var entries []MetadataEntry
-	for _, id := range d.ListDamagedDocuments(math.MaxInt) {
-		lost, _ := d.WithAccess(FullAccess).findLostAttachments(id, false)
-		for _, attachment := range lost {
-			entries = append(entries, MetadataEntry{Key: buildReportedLossKey(attachment.SHA256, id), Value: []byte{1}})
-		}
+	for _, id := range damagedIDs {
+		_ = d.readLocked(id, func(r *reader, pointer *layout.Header) error {
+			if !pointer.IsHeld() {
+				return nil
+			}
+			state, err := r.loadState(id, pointer)
+			if err != nil {
+				return err
+			}
+			for sha := range state.CountBlobs() {
+				if isLost, _ := r.isBlobLost(sha, id); isLost {
+					entries = append(entries, MetadataEntry{Key: buildReportedLossKey(sha, id), Value: []byte{1}})
+				}
+			}
+			return nil
+		})
 	}
 	_ = d.PutMetadata(entries...)
 }
@@ -36,8 +47,12 @@ func (d *Database) recordReportedLosses() {
 // forgetRepairedLosses lets a second loss of the same content fail a backup again.
 func (d *Database) forgetRepairedLosses() {
 	_ = d.scanAttachmentKeys(reportedLossPrefix, func(sha [32]byte, id string, _ int64) error {
-		if d.MayLackContent(id) && d.blobs.IsAbsent(sha) {
+		var isHidden bool // MayLackContent omits such a document, whose content no node is asked for.
+		if err := d.readLocked(id, func(_ *reader, pointer *layout.Header) error {
+			isHidden = pointer.IsHidden()
 			return nil
+		}); err != nil || (isHidden || d.MayLackContent(id)) && d.blobs.IsAbsent(sha) {
+			return err
 		}
 		return d.PutMetadata(MetadataEntry{Key: buildReportedLossKey(sha, id)})
 	})
@@ -46,7 +61,7 @@ func (d *Database) forgetRepairedLosses() {
 // writeAcknowledgedLoss writes missing markers in place of an absent blob, if each of its references is recorded and no alarm is raised.
 func (r *reader) writeAcknowledgedLoss(destination io.Writer, sha [32]byte, length int64) (isWritten bool, _ error) {
 	d := r.database
-	if d.engine.store.Damage() != nil || d.blobIndex.phase.Load() < phaseReferences || len(d.ListDamagedDocuments(1)) == 0 || !d.blobs.IsAbsent(sha) {
+	if d.engine.store.Damage() != nil || d.blobIndex.phase.Load() < phaseReferences || !d.blobs.IsAbsent(sha) {
 		return false, nil
 	}
 	ids, err := r.listReferences(sha, math.MaxInt)

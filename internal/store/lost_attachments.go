@@ -273,9 +273,37 @@ func (h *Handle) requestLostAttachments(batch MergeBatch, results []MergeResult)
 			continue
 		}
 		if lost, digest := h.findLostAttachments(incoming.ID, false); len(lost) > 0 {
-			if transfer, err := revtree.DecodeTransfer(incoming.Transfer); err == nil && transfer.Digest() == digest && batch.FromUpstream {
+			// An upstream that lacks or refuses a local edit may still have the content. A recovery must not wait for that guess.
+			asksAnyUpstream := !h.database.isHub() && !h.database.NeedsRecovery()
+			if transfer, err := revtree.DecodeTransfer(incoming.Transfer); err == nil && (transfer.Digest() == digest || asksAnyUpstream) && batch.FromUpstream {
 				result.IsIncomplete, result.MissingBlobs, result.VersionVector = true, lost, transfer.VersionVector()
 			}
 		}
 	}
+}
+
+// isBlobLost reports whether the file of a blob of id is absent without a marker that explains it.
+func (r *reader) isBlobLost(sha [32]byte, id string) (bool, error) {
+	if !r.database.blobs.IsAbsent(sha) {
+		return false, nil
+	}
+	for _, prefix := range []string{upstreamMarkerPrefix, missingMarkerPrefix} {
+		if hasMarker, err := r.containsKey(r.database.buildAttachmentKey(prefix, sha, id)); hasMarker || err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// keepsLostBlob reports whether the merged document c may still refer to a blob that it had lost. omitted gets missing markers in t.
+func (t *transaction) keepsLostBlob(c *change, omitted []revtree.Attachment) bool {
+	for sha := range c.state.CountBlobs() {
+		if c.blobs.previous[sha] == 0 || containsBlob(c.blobs.leftUpstream, sha) || containsBlob(omitted, sha) {
+			continue
+		}
+		if isLost, err := t.reader.isBlobLost(sha, c.id); isLost || err != nil {
+			return true
+		}
+	}
+	return false
 }

@@ -174,7 +174,7 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 	}
 	isRestored := c.loadError != nil && c.state.Digest() == c.previous.Digest
 	if c.state.LeafCount() > 0 && (batch.FromUpstream || isRestored) && coversAll(c.state, marker.announced, c.refetch.announced) {
-		c.refetch.action = refetchClear
+		c.refetch.action, c.refetch.lacksBlob = refetchClear, marker.exists() && t.keepsLostBlob(c, admitter.omittedBlobs)
 	}
 	return nil
 }

@@ -111,6 +111,8 @@ type refetchUpdate struct {
 	announced revtree.VersionVector
 	discarded revtree.VersionVector
 	dropped   revtree.VersionVector
+	// lacksBlob keeps the marker pending after refetchClear.
+	lacksBlob bool
 }
 
 func (c *change) markForRefetch(announced revtree.VersionVector) {
@@ -136,7 +138,7 @@ func (c *change) computeMarker(m refetchRequest, subscription layout.ChannelSet)
 			m.retainedAt = 0
 		}
 	case update.action == refetchClear:
-		m.isPending, m.announced, m.dropped, m.retainedAt = false, nil, nil, 0
+		m.isPending, m.announced, m.dropped, m.retainedAt = update.lacksBlob, nil, nil, 0
 	}
 	m.isDisputed = m.isDisputed && m.isPending && !c.isModified
 	if len(update.discarded) > 0 {

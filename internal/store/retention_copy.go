@@ -24,9 +24,11 @@ type Retention struct {
 	Seconds int64  `json:"time"`
 	// Length is that of the content, for a key of retainedPrefix.
 	Length int64 `json:"length,omitzero"`
+	// IsLost tells that the server lacks the content.
+	IsLost bool `json:"lost,omitzero"`
 }
 
-// ListRetentions returns the next retentions after afterKey, or none at the end. It omits those whose file is lost.
+// ListRetentions returns the next retentions after afterKey, or none at the end.
 func (h *Handle) ListRetentions(afterKey []byte) (retentions []Retention, err error) {
 	d := h.database
 	if !h.access.IsFull() {
@@ -48,12 +50,8 @@ func (h *Handle) ListRetentions(afterKey []byte) (retentions []Retention, err er
 					// The cause is not wrapped, because a 503 for this list tells a peer that the server is recovering.
 					return fmt.Errorf("check the retained attachment %x: %s", sha, err.Error())
 				}
-				info, release, isPresent := d.blobs.Pin(sha)
-				if !isPresent {
-					return nil
-				}
-				release()
-				retention.Length = info.Length
+				length, isPresent := d.findBlobLength(sha)
+				retention.Length, retention.IsLost = length, !isPresent
 			}
 			if retentions = append(retentions, retention); len(retentions) == retentionPageSize {
 				return kv.ErrStopIteration
@@ -66,6 +64,15 @@ func (h *Handle) ListRetentions(afterKey []byte) (retentions []Retention, err er
 	return retentions, nil
 }
 
+// findBlobLength counts a file with an unreadable trailer, such as a truncated one, as absent.
+func (d *Database) findBlobLength(sha [32]byte) (length int64, isPresent bool) {
+	info, release, isPresent := d.blobs.Pin(sha)
+	if isPresent {
+		release()
+	}
+	return info.Length, isPresent
+}
+
 // CopyRetention stores a peer's retention, and downloads its content unless that needs the room of other files.
 func (d *Database) CopyRetention(ctx context.Context, retention Retention) error {
 	var sha [32]byte
@@ -75,14 +82,14 @@ func (d *Database) CopyRetention(ctx context.Context, retention Retention) error
 	if index < 0 || retention.Length < 0 {
 		return fmt.Errorf("%w: retention with the key %.100q and the length %d", ErrInvalidArgument, retention.Key, retention.Length)
 	}
-	if time.Since(time.Unix(retention.Seconds, 0)) >= AttachmentRetention {
+	if retention.IsLost || time.Since(time.Unix(retention.Seconds, 0)) >= AttachmentRetention {
 		return nil
 	}
 	prefix := retentionPrefixes[index]
 	suffix := string(retention.Key[len(prefix)+copy(sha[:], retention.Key[len(prefix):]):])
 	id, key := getRetentionID(prefix, suffix), d.buildAttachmentKey(prefix, sha, suffix)
 	defer d.blobs.Protect(sha)()
-	if prefix == retainedPrefix && d.blobs.IsAbsent(sha) {
+	if _, isPresent := d.findBlobLength(sha); prefix == retainedPrefix && !isPresent {
 		if err := d.engine.store.checkSpace(retention.Length, spaceForDownloadStart); err != nil {
 			return err
 		}
