@@ -20,5 +20,11 @@ func TestLastCompleteOfAOneShotSyncPrecedesUnsentWrites(t *testing.T) {
 		if offset := f.tablet.getStatus().LastComplete.Sub(startTime); offset < 0 || offset > writeDelay && f.tablet.listLeaves("late") == nil {
 			f.t.Errorf("last_complete is %v after the start of the sync, expected 0 to %v", offset, writeDelay)
 		}
+		waitUntilQuiescent()
+		listed, err := f.hub.Devices(databaseName)
+		require.NoError(f.t, err)
+		if offset := listed[0].LastCaughtUp.Sub(startTime); offset < 0 || offset > writeDelay && f.tablet.listLeaves("late") == nil {
+			f.t.Errorf("last_caught_up is %v after the start of the sync, expected 0 to %v", offset, writeDelay)
+		}
 	})
 }

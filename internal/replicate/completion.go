@@ -25,6 +25,14 @@ func (p Progress) GetCompleteTime() time.Time {
 	return completeTime
 }
 
+// GetContactTime returns the last time at which the peer is known to have been reachable, or zero.
+func (p Progress) GetContactTime() time.Time {
+	if p.contact == nil {
+		return time.Time{}
+	}
+	return p.contact.getTime()
+}
+
 // HasInitialChanges tells that a pull has merged or refused every change that preceded its session.
 // Unless it has also settled, Deferred then lists every refusal.
 func (d *Direction) HasInitialChanges() bool {

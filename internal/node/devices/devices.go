@@ -117,12 +117,15 @@ type deviceConnection struct {
 	// caughtUpCount is the number of sessions that are caught up.
 	caughtUpCount      int
 	isStoredAsCaughtUp bool
+	// The times of a connected device advance although it may be silent. These two replace them when its last session ends.
+	confirmedContact, confirmedCaughtUp time.Time
 }
 
 // Session is one session of a device. Registry.mutex guards it.
 type Session struct {
 	*deviceConnection
-	isCaughtUp bool
+	startTime time.Time
+	progress  replicate.Progress
 }
 
 func truncateText(text string) string {
@@ -144,14 +147,14 @@ func (r *Registry) Connect(database *store.Database, name, role, version string)
 	defer r.mutex.Unlock()
 	c := r.entries[key]
 	if c == nil {
-		c = &deviceConnection{registry: r, key: key, device: device}
+		c = &deviceConnection{registry: r, key: key, device: device, confirmedCaughtUp: device.LastCaughtUp}
 		r.entries[key] = c
 	}
 	c.sessionCount++
 	c.device.Role = cmp.Or(role, c.device.Role)
 	c.device.Version = version
 	c.markDirtyLocked()
-	return &Session{deviceConnection: c}
+	return &Session{deviceConnection: c, startTime: time.Now()}
 }
 
 func (c *deviceConnection) markDirtyLocked() {
@@ -183,13 +186,22 @@ func (c *deviceConnection) CountSessions() (count int) {
 	return count
 }
 
-func (s *Session) setCaughtUpLocked(isCaughtUp bool) {
+func selectLatest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
+
+// replaceProgressLocked first confirms the times of the previous progress, which advance with each message.
+func (s *Session) replaceProgressLocked(progress replicate.Progress) {
 	s.getDeviceLocked()
-	if s.isCaughtUp {
+	if now := time.Now(); s.confirmedContact.After(now) || s.confirmedCaughtUp.After(now) { // The clock was set back.
+		s.confirmedContact, s.confirmedCaughtUp = time.Time{}, time.Time{}
+	}
+	s.confirmedContact = selectLatest(s.confirmedContact, s.startTime, s.progress.GetContactTime())
+	s.confirmedCaughtUp = selectLatest(s.confirmedCaughtUp, s.progress.GetCompleteTime())
+	if s.progress.CaughtUp {
+		s.confirmedCaughtUp = selectLatest(s.confirmedCaughtUp, s.startTime)
 		s.caughtUpCount--
 	}
-	s.isCaughtUp = isCaughtUp
-	if isCaughtUp {
+	s.progress = progress
+	if progress.CaughtUp {
 		s.caughtUpCount++
 	}
 }
@@ -202,7 +214,7 @@ func (s *Session) RecordAcknowledgement(sequence uint64) {
 // RecordProgress records whether the session is caught up, and its refusals.
 func (s *Session) RecordProgress(progress replicate.Progress) {
 	s.update(func(device *Device) {
-		s.setCaughtUpLocked(progress.CaughtUp)
+		s.replaceProgressLocked(progress)
 		if completeTime := progress.GetCompleteTime(); completeTime.After(device.LastCaughtUp) {
 			device.LastCaughtUp = completeTime
 		}
@@ -214,9 +226,11 @@ func (s *Session) RecordProgress(progress replicate.Progress) {
 
 // Disconnect ends the session.
 func (s *Session) Disconnect() {
-	s.update(func(*Device) {
-		s.setCaughtUpLocked(false)
-		s.sessionCount--
+	s.update(func(device *Device) {
+		s.replaceProgressLocked(replicate.Progress{})
+		if s.sessionCount--; s.sessionCount == 0 {
+			device.LastContact, device.LastCaughtUp = s.confirmedContact, s.confirmedCaughtUp
+		}
 		s.markDirtyLocked()
 	})
 }

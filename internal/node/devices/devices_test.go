@@ -11,6 +11,7 @@ import (
 	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -73,6 +74,20 @@ func TestTimesOfAConnectedDeviceSurviveACrash(t *testing.T) {
 		r.Connect(database, "current", "", "").Disconnect()
 		if listed, err = r.List(database); err != nil || len(listed) != len(expected) || listed[2].LastCaughtUp.Sub(crashTime).Abs() > tolerance {
 			t.Errorf("List() after a reconnection = %+v, %v, expected the last to have caught up at %v", listed, err, crashTime)
+		}
+	})
+}
+
+func TestLastContactOfASilentDeviceDoesNotAdvance(t *testing.T) {
+	knownbug.ExpectFailure(t, 302, "LastContact")
+	synctest.Test(t, func(t *testing.T) {
+		database, r, startTime := openDatabase(t, vfs.NewMem()), startRegistry(t), time.Now()
+		defer r.Connect(database, "silent", "tablet", "").Disconnect()
+		time.Sleep(40 * time.Second)
+		listed, err := r.List(database)
+		require.NoError(t, err)
+		if offset := listed[0].LastContact.Sub(startTime); offset != 0 {
+			t.Errorf("LastContact is %v after the last message, expected 0", offset)
 		}
 	})
 }
