@@ -74,6 +74,8 @@ type Merge struct {
 	concurrentDeletions []revtree.RevisionID
 	// disputedTombstones are those that may have opened a delete conflict which only one side has.
 	disputedTombstones []revtree.RevisionID
+	// resolvedTombstones is revtree.HashTombstones of the side that is live and has no delete conflict, if the other has concurrentDeletions.
+	resolvedTombstones uint64
 	winner             revtree.RevisionID
 	// staleLeaves holds the sender's leaves that state has, or has an ancestor of, outside the current channels.
 	staleLeaves map[revtree.RevisionID]bool
@@ -118,6 +120,13 @@ func BeginMerge(state *revtree.State, transfer *revtree.Transfer, link Link) (Me
 		}
 	}
 	m.disputedTombstones = listDisputedTombstones(state, transfer)
+	switch {
+	case len(m.concurrentDeletions) == 0:
+	case m.liveLeafCount > 0 && !state.HasDeleteConflict():
+		m.resolvedTombstones = revtree.HashTombstones(slices.Values(state.Leaves()))
+	case transfer.HasLiveLeaf() && !transfer.HasDeleteConflict() && !link.IsEarlierRelease:
+		m.resolvedTombstones = revtree.HashTombstones(transfer.Leaves())
+	}
 	m.isResolutionRepeated = m.detectRepeatedResolution(state)
 	m.mayHideDeletion = link.IsEarlierRelease && len(m.newTombstones) == 1
 	m.decideCreations(state, link)
@@ -304,11 +313,15 @@ func (m *Merge) updateDeleteConflict(state *revtree.State) {
 		recordRecreation(state)
 	case state.LiveLeafCount() > 0 && (slices.ContainsFunc(m.concurrentDeletions, isLeaf) || isUnrecorded && isLeaf(m.winner)):
 		openDeleteConflict(state)
+		state.RecordResolvedTombstones(m.resolvedTombstones)
 	case m.mayHideDeletion && isLeaf(m.newTombstones[0]) && state.LiveLeafCount() == 1 && state.DeleteConflictCounter() == m.deleteConflictCounter &&
 		deletesAncestorOfWinner(state, m.newTombstones):
 		openDeleteConflict(state)
 	case len(m.disputedTombstones) > 0 && !slices.ContainsFunc(m.disputedTombstones, isLeaf):
 		closeDeleteConflict(state) // The other side has extended them, which the first could not see in a pruned path.
+	}
+	if state.HasDeleteConflict() && state.HasOnlyResolvedTombstones() {
+		closeDeleteConflict(state)
 	}
 }
 
