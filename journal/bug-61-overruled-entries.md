@@ -11,10 +11,10 @@
 assignments (`concurrent.go`); the merge restates the result, so 0.3.0 reads the same channels. The old inference remains only for restatements without a rank. Also:
 
 - A hub overrules a foreign depot after a tablet's handover too, unless the depot carries a later move of a hub. A hub's move records its number for that.
-- A move that equals an overruled one holds if it is on another branch.
+- A move that equals an overruled one holds if it is on another branch. The next tester of client histories let the new crew delete that branch before the sync, so an unseen tombstone now stands for it while the overruled leaf is live.
 - A tablet's correction compares writer entries only, so the hub's own marks do not block it.
 
-**Tests.** The last ten scenarios of `reassignments.txt`. The first two are the cases that two earlier patches broke, and passed before this change. The model's workload "a handover holds".
+**Tests.** The last twelve scenarios of `reassignments.txt`. The first two are the cases that two earlier patches broke, and passed before this change. The model's workload "a handover holds".
 
 **Rejected.** An "overruled up to" entry per channel: it also voids a rightful assignment of a channel that the overruled move named, and 0.3.0 would route by the overruled move.
 

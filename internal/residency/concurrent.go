@@ -43,7 +43,11 @@ func (s side) hasOverruledCopyOf(other side) bool {
 	isCovered := func(leaves []*revtree.Leaf, versionVector revtree.VersionVector) bool {
 		return slices.ContainsFunc(leaves, func(leaf *revtree.Leaf) bool { return isMoved(leaf) && versionVector.CoversAny(leaf.Dots) })
 	}
-	return slices.ContainsFunc(other.leaves, isMoved) && !isCovered(other.leaves, s.versionVector) && !isCovered(s.leaves, other.versionVector)
+	// A tombstone names no channel. It stands for the moved leaf only while s has the overruled one.
+	isMoveDeleted := slices.ContainsFunc(s.leaves, isMoved) && slices.ContainsFunc(other.leaves, func(leaf *revtree.Leaf) bool {
+		return leaf.Deleted && !s.versionVector.CoversAny(leaf.Dots)
+	})
+	return (isMoveDeleted || slices.ContainsFunc(other.leaves, isMoved)) && !isCovered(other.leaves, s.versionVector) && !isCovered(s.leaves, other.versionVector)
 }
 
 // isRegisterOf reports whether state has the channels of r, and a rank if r has one.
