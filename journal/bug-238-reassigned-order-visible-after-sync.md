@@ -4,8 +4,10 @@
 
 **Cause.** The removal in that sync's pull did not cover the edit yet, and the pull had ended when the server merged it.
 
-**Fix.** If a pushed document has several leaves and is outside the client's channels, the acknowledgement sets the flag of bug 125, and the sync runs a second session.
+**Fix.** If a pushed document has several leaves or a former channel, and is outside the client's channels, the acknowledgement sets the flag of bug 125, and the sync runs a second session.
 
-**Test.** `TestSyncThatUploadsAnEditHidesTheReassignedDocument`.
+The first version required several leaves, and the next tester of the APIs showed that a tablet's own handover stayed visible.
+
+**Tests.** `TestSyncThatUploadsAnEditHidesTheReassignedDocument`, `TestSyncThatUploadsAHandoverHidesTheDocument`.
 
 **Cost.** One more connection in such a sync. Servers and tablets of 0.3.0 or earlier need a second sync, as before.

@@ -16,3 +16,14 @@ func TestSyncThatUploadsAnEditHidesTheReassignedDocument(t *testing.T) {
 		f.tablet.requireDocumentCount(0)
 	})
 }
+
+func TestSyncThatUploadsAHandoverHidesTheDocument(t *testing.T) {
+	runResumeTest(t, func(f *resumeFixture) {
+		f.setGrant("token", crewChannels, []string{"crew", "other"})
+		f.tablet.edit("first", "other")
+		f.useSlowLink(1 << 30) // The pull ends before the edit arrives.
+		f.tablet.sync()
+		f.hub.requireGenerations("first", 2)
+		f.tablet.requireDocumentCount(0)
+	})
+}

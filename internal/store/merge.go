@@ -164,7 +164,7 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 		c.hasOwnEdit, c.isFromClient, c.isHidden = true, true, residency.StaysRemoved(c.state, removedVersionVector)
 	}
 	result.Changed, result.HasSupersededLeaf = merged.Changed, merged.HasSupersededLeaf
-	if merged.Changed && !batch.FromUpstream && c.state.LeafCount() > 1 {
+	if merged.Changed && !batch.FromUpstream && (c.state.LeafCount() > 1 || len(c.state.ChannelHistory()) > len(c.state.Winner().Channels)) {
 		result.ConflictChannels = append([]string{}, c.state.CurrentChannels()...)
 	}
 	if (merged.Changed || c.refetch.action == refetchEndDispute) && c.state.Digest() == transfer.Digest() {

@@ -281,7 +281,7 @@ type MergeResult struct {
 	HasSupersededLeaf bool
 	// NeedsFingerprints tells that the state is merged, and must be requested again with its fingerprints.
 	NeedsFingerprints bool
-	// ConflictChannels has the current channels if a client has changed a document that has several leaves, and is otherwise nil.
+	// ConflictChannels has the current channels if a client has changed a document that has several leaves or a former channel, and is otherwise nil.
 	ConflictChannels []string
 	// If IsIncomplete is set, nothing was stored. The caller stages what is missing, which may be
 	// nothing, and requests the document again with VersionVector as the staged version vector.
