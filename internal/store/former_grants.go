@@ -126,7 +126,7 @@ func (h *Handle) checkCoverage(incoming *Incoming) (isCovered, needsMerge bool) 
 			err = state.CompleteTransfer(transfer)
 		}
 		known := layout.NewChannelSet(pointer.Channels.GetHistory(), false)
-		if err != nil || transfer.HasLiveLeaf() && slices.ContainsFunc(transfer.ChannelHistory(), func(channel string) bool {
+		if err != nil || transfer.HasLiveLeaf() && slices.ContainsFunc(transfer.CurrentChannels(), func(channel string) bool {
 			return h.read.Contains([]byte(channel)) && !known.Contains([]byte(channel))
 		}) {
 			return err
