@@ -1,4 +1,4 @@
-# Bug 247: `_replicate` copies no hidden edit that a restored hub refuses (open)
+# Bug 247: `_replicate` copies no hidden edit that a restored hub refuses
 
 **Found by** the tester of the operator's tools.
 
@@ -6,6 +6,9 @@
 
 **Cause.** Only a link offers hidden documents.
 
-**Why it is open.** No fix was tried. Offering the refused ids in an ad hoc push looks possible. `coppice discard` exports the edit, and `import` stores it on the hub.
+**Fix.** A one-shot push without filters to a hub runs a second session, for the hidden documents that the node's link lists as refused.
+Offering every hidden document was rejected on paper: a copy of a database would gain documents that its source does not show.
 
-**Test.** `TestAdHocPushCopiesAHiddenEditThatARestoredHubRefuses`, which is expected to fail.
+**Test.** `TestAdHocPushCopiesAHiddenEditThatARestoredHubRefuses`.
+
+**Cost.** One more connection in such a push.

@@ -189,7 +189,7 @@ func startOnStore(options Options, s *store.Store) (*Node, error) {
 	n.devices = devices.NewRegistry(n.requestFlush, n.logger)
 	n.replications = adhoc.NewManager(adhoc.Options{
 		Store: s, Engine: n.engine, Supervisor: n.supervisor, HTTPClient: n.httpClient, Logger: n.logger, InstanceID: n.instanceID,
-		CheckReady: n.CheckReady, DirectoryID: n.directoryID, BuildSessionOptions: n.buildSessionOptions, NewClient: n.newClient,
+		CheckReady: n.CheckReady, DirectoryID: n.directoryID, BuildSessionOptions: n.buildSessionOptions, NewClient: n.newClient, ListRefusedIDs: n.listRefusedIDs,
 		NewAttestor: func(database *store.Database) replicate.Attestor { return clientAttestor{n, database} },
 	})
 	n.supervisor.Go(n.runFlushes)

@@ -9,7 +9,6 @@ import (
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/node/adhoc"
 	"github.com/portmere/coppice/internal/store"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -21,7 +20,6 @@ func (restoredHubKeys) VerifyAttestation(string, []byte) (auth.Attestation, stor
 }
 
 func TestAdHocPushCopiesAHiddenEditThatARestoredHubRefuses(t *testing.T) {
-	knownbug.ExpectFailure(t, 247, `hub holds generations [1] of "order", expected [3]`)
 	f := newFleet(t)
 	hub, tablet := f.addAttestedTablet()
 	hub.edit("order", "unassigned")

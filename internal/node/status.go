@@ -100,6 +100,18 @@ func (n *Node) SyncStatus(name string) (SyncStatus, error) {
 	return status, err
 }
 
+// listRefusedIDs returns the ids of SyncStatus.Refused, and none for a database without a link.
+func (n *Node) listRefusedIDs(name string) (ids []string, err error) {
+	if n.getLink(name) == nil {
+		return nil, nil
+	}
+	status, err := n.SyncStatus(name)
+	for _, refusal := range status.Refused {
+		ids = append(ids, refusal.ID)
+	}
+	return ids, err
+}
+
 // GetUploadStatus tells whether a server holds the state of one document. Without a link, none does.
 func (n *Node) GetUploadStatus(name, id string) (uploads.DocumentStatus, error) {
 	database, err := n.store.Database(name)

@@ -18,6 +18,8 @@ type DocumentFilter struct {
 	message protocol.Filter
 	// selector is nil if the filter has none.
 	selector *selector.Selector
+	// selectsHidden is set by NewHiddenDocumentFilter.
+	selectsHidden bool
 }
 
 // NewDocumentFilter selects the documents of ids that match selectorText. Either may be nil for no restriction.
@@ -30,6 +32,15 @@ func NewDocumentFilter(ids []string, selectorText []byte) (*DocumentFilter, erro
 		message.IDHashes = append(message.IDHashes, xxh3.HashString(id))
 	}
 	return compileFilter(message)
+}
+
+// NewHiddenDocumentFilter selects the documents of ids for a push, also hidden ones. The session's Handle must read those.
+func NewHiddenDocumentFilter(ids []string) (*DocumentFilter, error) {
+	f, err := NewDocumentFilter(ids, nil)
+	if err == nil {
+		f.selectsHidden = true
+	}
+	return f, err
 }
 
 // compileFilter sorts message.IDHashes in place.
@@ -54,6 +65,9 @@ func (o *ClientOptions) computeFilterKey() uint64 {
 	identity := fmt.Appendf(nil, "%#v %#v", normalizeChannels(o.PushChannels), normalizeChannels(o.PullChannels))
 	if o.Filter != nil {
 		identity = fmt.Append(identity, o.Filter.message)
+		if o.Filter.selectsHidden {
+			identity = append(identity, " hidden"...)
+		}
 	}
 	return xxh3.Hash(identity) | 1
 }
@@ -128,7 +142,7 @@ func (s *session) filterRequest(ctx context.Context, request *store.TransferRequ
 
 // selectsEntry accepts a nil f. A corrupt document is selected, so that the receiver defers it instead of passing it.
 func (f *DocumentFilter) selectsEntry(ctx context.Context, handle *store.Handle, entry *store.Entry) (isSelected bool, err error) {
-	if entry.Departed || f == nil {
+	if f == nil || entry.Departed && (entry.Dropped || !f.selectsHidden) {
 		return !entry.Departed, nil
 	}
 	if _, isListed := slices.BinarySearch(f.message.IDHashes, xxh3.HashString(entry.ID)); f.message.HasIDs && !isListed {

@@ -34,6 +34,8 @@ type Options struct {
 	InstanceID string
 	// CheckReady fails for a database that does not serve yet.
 	CheckReady func(name string) error
+	// ListRefusedIDs returns the documents of a database that its upstream has refused.
+	ListRefusedIDs func(name string) ([]string, error)
 	// DirectoryID differs between copies of the data directory.
 	DirectoryID         int64
 	BuildSessionOptions func(*store.Handle) replicate.Options

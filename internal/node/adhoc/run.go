@@ -107,11 +107,13 @@ func (m *Manager) transfer(ctx context.Context, source, target resolvedEndpoint,
 }
 
 func (m *Manager) transferNatively(ctx context.Context, handle *store.Handle, other resolvedEndpoint, push bool, request Request, update func(func(*tasks.Task))) error {
+	var firstPush replicate.Direction
 	record := func(progress replicate.Progress) {
 		update(func(task *tasks.Task) {
 			task.Error = ""
 			if push {
 				task.RecordDirection(progress.Push)
+				task.DocumentsRead, task.DocumentsWritten = task.DocumentsRead+firstPush.Done, task.DocumentsWritten+firstPush.Changed
 			} else {
 				task.RecordDirection(progress.Pull)
 				if progress.Pull.Settled || progress.Pull.Total > 0 {
@@ -133,11 +135,12 @@ func (m *Manager) transferNatively(ctx context.Context, handle *store.Handle, ot
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var targetEpoch uint64
+	var isPeerHub bool
 	options.OnHello = func(peer *protocol.Hello) error {
 		if options.Filter != nil && !push && !peer.Capabilities.Has(protocol.CapabilityFilter) {
 			cancel(errFilterUnsupported)
 		}
-		targetEpoch = peer.GetCurrentEpochID()
+		targetEpoch, isPeerHub = peer.GetCurrentEpochID(), peer.Role == "hub"
 		return nil
 	}
 	options.OnAcknowledgement = func(acknowledgement *protocol.Acknowledgement) {
@@ -180,8 +183,25 @@ func (m *Manager) transferNatively(ctx context.Context, handle *store.Handle, ot
 		return client.RunContinuously(ctx)
 	}
 	result, err := client.RunOnce(ctx)
+	if err == nil && push && isPeerHub && other.local == nil && request.Channels == nil && options.Filter == nil {
+		// A hub that has lost a reassignment refuses the holder's link, and only an administrator's push can return that edit.
+		if options.Filter, err = m.selectRefusedHiddenDocuments(handle); options.Filter != nil {
+			firstPush, options.Handle = result.Push, handle.WithHidden()
+			result, err = client.RunOnce(ctx)
+		}
+	}
 	record(result.Progress)
 	return err
+}
+
+// selectRefusedHiddenDocuments returns nil if the upstream has refused no document that handle hides.
+func (m *Manager) selectRefusedHiddenDocuments(handle *store.Handle) (*replicate.DocumentFilter, error) {
+	ids, err := m.options.ListRefusedIDs(handle.Database().Name())
+	ids = slices.DeleteFunc(ids, func(id string) bool { return handle.View(id, func(*store.Document) error { return nil }) == nil })
+	if err != nil || len(ids) == 0 {
+		return nil, err
+	}
+	return replicate.NewHiddenDocumentFilter(ids[:min(len(ids), protocol.MaxFilterIDs)])
 }
 
 // dialLocal connects to a database of this node. The caller holds a task, and the session ends
