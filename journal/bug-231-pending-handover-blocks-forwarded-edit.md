@@ -15,3 +15,6 @@ It is applied if the upstream answers that the depot may forward it. A hub of 0.
 
 **Left.** Before the removal, the depot accepts the handover, and the hub refuses the document until the device itself syncs with a hub. The depot cannot tell then whether the hub
 has the document, and a refusal would lose the handover of an order that the device has created. `TestLaterHandoverFailsNoUploadOfAVisibleDocument` is expected to fail.
+
+**Tried.** The hub accepted any depot's transfer that shares a revision, with its new channels unconfirmed. That test passed, but the handover never moved the order, even after the device had synced with the hub.
+`TestReaderGainsNoWriteAccessToAHandedOverOrderThroughADepot` failed too. The stall is safer.

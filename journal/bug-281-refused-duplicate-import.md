@@ -1,12 +1,13 @@
 # Bug 281: a depot lists a document as refused although the hub has all its revisions
 
-**Found by** the simulation, seed 134006252. A stock client pushed an existing revision to a depot whose credential neither reads nor writes the order's channel.
+**Found by** the simulation, seeds 134006252 and 141008865. A stock client pushed an existing revision to a depot whose credential neither reads nor writes the order's channel.
 The tablets then delivered every leaf to the hubs. The depot kept the order, and reported one refused edit for good.
 
 **Cause.** The import gives the revision a dot of the depot. The hub rightly refuses that push, and echoes a removal to a node without a read grant only if it has
 the node's whole version vector. The simulation excuses this only while the imported revision is a leaf; in this seed it was an ancestor. The checker is unchanged, so the seed still fails.
 
-**Open.** No fix was written. The hub could echo the removal whenever it has the listed leaves. That would tell any credential whether a foreign document has a guessed
+**Open.** One attempt let the hub echo the removal to such a depot whenever it has the listed leaves. The test passed, but the removal also covered a delete conflict
+that only the depot had recorded for the same leaves. It would also tell the depot whether a foreign document has a guessed
 revision id, which is a hash of its content, and would confirm a counter that no hub holds. Nothing is lost.
 
 **Test.** `TestDepotWithoutAGrantDropsAnImportThatTheHubHas` is expected to fail.

@@ -34,7 +34,7 @@ and those of `internal/revtree/salvage_test.go`.
 **Cost.** One more dot and one more version vector entry for each kept leaf, on every node. A merge does one hash and two lookups for each dot that the other side does not cover.
 
 **Left.** A kept leaf does not supersede an ancestor that it had pruned before the damage. `TestSalvagedLeafSupersedesAnAncestorThatItHasPruned` and `TestSalvageDiscardsALeafWhoseDescendantHasPrunedIt` are expected to fail,
-and simulation seeds 112005875 and 112007136 fail so. The conflict ends when a node that covers the kept leaf merges the state, so it lasts only after more than `revs_limit` unsent edits.
+and simulation seeds 112005875 and 112007136 fail so. By their traces, so do 132001250 and 141005213. The conflict ends when a node that covers the kept leaf merges the state, so it lasts only after more than `revs_limit` unsent edits.
 
 The readable parts cannot decide that case. Let a node hold the roots A and B, and extend each beyond `revs_limit`, to X and Y. It loses Y. The remaining bytes,
 fingerprints included, are the same whether X descends from A or from B. A peer that still holds A and B must keep the ancestor of Y, which is the last copy of that branch, so it must keep both.
