@@ -31,3 +31,9 @@ Ending the report with the session would have been simpler, but no manual client
 **Left.** No message reaches an offline tablet. That test first failed because 0.3.0 also remembers, until a report covers them or it restarts, the states that its downloads have confirmed; nothing clears those.
 `TestReleaseEvictsNoConfirmedDownloadOnAWithdrawnReport` shows that, and is expected to fail.
 A depot of 0.3.0 would confirm its clients' removals on the report of a single copy, so it gets none. `TestReleaseDepotEvictsNothingOnAWithdrawnReport` is expected to fail.
+
+A connected tablet of 0.3.0 also ignores the report until its upload is complete. The tester of the fourth fix lost 258 of 400 photos that way, after a restore of both hubs.
+An acknowledgement that 0.3.0 would accept earlier would have to confirm documents that the hub lacks.
+
+**Attempt that failed.** Omitting `CapabilityOnDemand` from the `Hello` for such clients kept all 400. But they then download everything and evict nothing, also while both hubs run
+(`TestReleaseEvictsNothingOnAWithdrawnReport`), so a hub's upgrade would fill their disks. Omitting it only until each client has uploaded again after a restore was not built.

@@ -23,3 +23,5 @@ So can one in which a depot forwards a document that it may not read, such as 13
 
 **Attempt that failed.** Delaying the alarm for as long as a holder may be offline, 30 days, passes that test. The hub was then equally silent about a photo that was really gone
 (`TestOfflineEditArrivesAfterItsAttachmentHasExpired`), during the weeks in which a backup could still have it. The change was not kept.
+
+Seed 140000206 with `-unreliable`, at a511353, is reported as the depot's case again: it has its own creation of the id, and the hubs answer its request for the other leaf's photo with "not found".

@@ -19,7 +19,8 @@ A review found that this also excused a later loss in the same document. Only th
 
 **Third fix.** After a response breaks, `export` requests the rest of the page singly. It writes stubs only for a document of which the server then reports an attachment as lost or missing, names it and exits with 7.
 That needs no new parameter, and still tries every download. An unreachable bucket or upstream fails the export as before. `TestExportWritesEveryDocumentOnceDespiteLostAttachments`.
-It costs up to 1,000 requests for each such page.
+It costs up to 1,000 requests for each such page. The tester of this fix found that the request which discovers damage is aborted too, so it is repeated once:
+`TestExportCompletesAfterFindingSeveralDamagedAttachmentsOfOneDocument`. `export --history` also repeats its request without `routing`, which a server of 0.2.0 refuses.
 
 **Left.** `import` refuses the stub, because a line without it would remove the attachment. A listing with `attachments=true` fails. Stock peers do not get that document, because they would delete their copy.
 `TestListingWithAttachmentsOutlastsMissingContent` is expected to fail.

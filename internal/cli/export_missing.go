@@ -128,7 +128,11 @@ func (e *exporter) reportLostAttachments(ctx context.Context, id string, text []
 		return err
 	}
 	for _, name := range slices.Sorted(maps.Keys(leaf.Attachments)) {
-		err := e.client.DoJSON(ctx, http.MethodGet, client.JoinPath(e.database, id, name)+"?rev="+url.QueryEscape(leaf.Revision), nil, nil)
+		path := client.JoinPath(e.database, id, name) + "?rev=" + url.QueryEscape(leaf.Revision)
+		err := e.client.DoJSON(ctx, http.MethodGet, path, nil, nil)
+		if err != nil && remote.GetStatusCode(err) == 0 { // The read that first finds damage is aborted, and the next has a status.
+			err = e.client.DoJSON(ctx, http.MethodGet, path, nil, nil)
+		}
 		if isLostContent(err) {
 			e.lostCount++
 			fmt.Fprintf(e.diagnostics, "document %q, revision %s: attachment %q: %v\n", id, leaf.Revision, name, err)

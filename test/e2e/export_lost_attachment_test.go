@@ -47,3 +47,26 @@ func TestExportWritesEveryDocumentOnceDespiteLostAttachments(t *testing.T) {
 		}
 	}
 }
+
+func TestExportCompletesAfterFindingSeveralDamagedAttachmentsOfOneDocument(t *testing.T) {
+	t.Parallel()
+	hub := startHub(t)
+	var attachments []string
+	for _, name := range []string{"a", "b", "c", "d"} {
+		attachments = append(attachments, fmt.Sprintf(`%q:{"data":%q}`, name, strings.Repeat(name, 800_000)))
+	}
+	runOnNode(t, hub, 0, "import", database, writeTemporaryFile(t, `{"_id":"order","_attachments":{`+strings.Join(attachments, ",")+"}}\n"))
+	paths, err := filepath.Glob(filepath.Join(hub.Config.Data, "blobs", "*", "??", "*"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		clear(content[500_000:500_512])
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+	}
+	path := filepath.Join(t.TempDir(), "export")
+	runOnNode(t, hub, 7, "export", database, path)
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	expectText(t, string(content), `"_id":"order"`)
+}
