@@ -1,6 +1,7 @@
 package readiness
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/portmere/coppice/internal/backoff"
@@ -255,7 +256,7 @@ func (e Delivered) apply(m *Machine) {
 	default:
 		s.coverages[e.Server] = *e.Coverage
 	}
-	m.setBlock(e.Unapplied)
+	m.setBlock(cmp.Or(e.Unapplied, m.describeRevocations()))
 }
 
 func (e Failed) apply(m *Machine) {
@@ -271,7 +272,17 @@ func (e Failed) apply(m *Machine) {
 	case CauseUnavailable:
 		s.round.sawUnready, s.round.sawUnavailable = true, true
 	case CauseDenied:
-		s.round.denialReason = e.Reason
+		wasRevoked := s.revocationReason != ""
+		s.round.denialReason, s.revocationReason = e.Reason, ""
+		if wasRevoked && m.hasSource(func(other *source) bool { return other.isFollowing && other.unapplied == "" }) {
+			m.setBlock(m.describeRevocations())
+		}
+	case CauseRevoked:
+		s.round.denialReason, s.revocationReason = e.Reason, e.Reason
+		// The peer may refuse the delivering source too.
+		if m.isFollowing() {
+			m.setBlock(m.describeRevocations())
+		}
 	case CauseSelf:
 		s.isSelf = true
 	case CauseUnapplied:
@@ -286,7 +297,7 @@ func (e RoundEnded) apply(m *Machine) {
 	if ended.denialReason != "" && !e.IsPartial && !m.isFollowing() {
 		// A node may lack the grant on the credentials. If it never received one, none can be revoked.
 		if !m.isEmpty || m.phase == phaseRecovering || m.phase == phaseAwaitingDepots {
-			m.setBlock(ended.denialReason)
+			m.setBlock(cmp.Or(m.describeRevocations(), ended.denialReason))
 		} else if !m.config.HoldsCredentials && !m.hasCaughtUp {
 			m.beginRecovery(StoreRecovery{})
 		}

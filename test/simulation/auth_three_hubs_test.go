@@ -1,0 +1,59 @@
+package simulation
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/test/require"
+)
+
+// revokeWhileUnlinked runs revoke while no session can carry its records.
+func (f *authFleet) revokeWhileUnlinked(revoke func()) {
+	for _, isOnline := range []bool{false, true} {
+		for _, hub := range f.hubs {
+			hub.process.node.SetOnline(isOnline)
+		}
+		if time.Sleep(quietTime); !isOnline {
+			revoke()
+		}
+	}
+}
+
+func TestTwoHubsDoNotIgnoreAThirdThatHasRevokedTheirKey(t *testing.T) {
+	runAuthScenario(t, 3, func(t *testing.T, f *authFleet, _ *authServer) {
+		credential, _ := auth.ParseServerCredential(auth.FormatServerCredential(f.fleetToken))
+		f.revokeWhileUnlinked(func() { require.NoError(t, f.hubs[0].process.authenticator.RevokeKey(credential.KeyID)) })
+		for _, hub := range f.hubs[1:] {
+			hub.requireReply(t, f.fleetToken, "GET /orders", http.StatusServiceUnavailable, "was revoked")
+		}
+		for _, hub := range f.hubs {
+			issued, err := f.hubs[0].process.authenticator.Issue(auth.IssueRequest{Credentials: []auth.Credential{{Name: hub.name}}, Replace: true})
+			require.NoError(t, err)
+			hub.link.Token = issued[0].Token
+			require.NoError(t, hub.process.node.SetLink(hub.link))
+		}
+		time.Sleep(quietTime)
+		for _, hub := range f.hubs {
+			hub.requireReply(t, f.fleetToken, "GET /orders", http.StatusUnauthorized, "was revoked")
+		}
+	})
+}
+
+func TestRevokedHubDoesNotStopTheOtherTwo(t *testing.T) {
+	runAuthScenario(t, 3, func(t *testing.T, f *authFleet, depot *authServer) {
+		depot.losePower()
+		revoked := f.hubs[2]
+		require.NoError(t, f.hubs[0].process.authenticator.Revoke(revoked.name, false))
+		time.Sleep(quietTime)
+		f.revokeWhileUnlinked(func() {
+			for _, hub := range f.hubs[:2] {
+				require.NoError(t, revoked.process.authenticator.Revoke(hub.name, false))
+			}
+		})
+		for _, hub := range f.hubs[:2] {
+			hub.requireReply(t, f.fleetToken, "GET /orders", http.StatusOK, "")
+		}
+	})
+}
