@@ -12,3 +12,9 @@ The renewal keeps the time of enrolment, so a revocation still covers it. Renewi
 **Test.** `TestHubRenewsItsExpiredTokenUnlessItWasRevoked`.
 
 **Cost.** The first connection can precede the renewal, and the hub then answers 503 until its next one. Expiry no longer keeps a forgotten hub out; revoke it and its keys.
+
+**Second fix.** The tester of the fix got the same outage with a token whose key had been revoked, which a hub must not renew. The listing of credentials now marks
+that one with `key_revoked`, and `fleet add` refuses until it is replaced (`TestFleetAddRefusesAPeerForAHubWhoseKeyWasRevoked`).
+
+**Left.** If every hub is restored after all their tokens have expired, each renews with a key that its restore has generated, and that no peer knows. Accepting the expired
+token would void every hub token's expiry. `TestRestoredHubsWithExpiredTokensRecover` is expected to fail.

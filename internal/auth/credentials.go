@@ -218,6 +218,8 @@ type CredentialInfo struct {
 	Revoked    bool      `json:"revoked"`
 	// IsRecordLost tells that a restore lost the grants. The token holds them, and stays valid.
 	IsRecordLost bool `json:"record_lost,omitzero"`
+	// IsKeyRevoked tells, for the credential of the only hub, that the key of its unused token was revoked.
+	IsKeyRevoked bool `json:"key_revoked,omitzero"`
 }
 
 // ListCredentials returns the credentials of all hubs, by name.
@@ -231,6 +233,10 @@ func (a *Authenticator) ListCredentials() ([]CredentialInfo, error) {
 		info := CredentialInfo{
 			Credential: Credential{Name: name, Role: stored.Role}, EnrolledAt: time.UnixMilli(enrolledAt).UTC(),
 			Revoked: a.replica.isRevoked(name, enrolledAt), IsRecordLost: enrolledAt > stored.EnrolledAt,
+		}
+		if name == a.options.NodeName && stored.Role == RoleHub && !a.replica.hasOtherIssuer(name) {
+			key, _ := a.replica.getKey(stored.IssuerKeyID)
+			info.IsKeyRevoked = key.Revoked
 		}
 		if !info.IsRecordLost {
 			info.Grants = stored.Grants

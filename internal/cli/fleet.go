@@ -164,6 +164,11 @@ func newFleetAddCommand(g *globalOptions) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if len(updates) == 1 {
+			if err := g.checkOnlyHubCredential(command.Context(), updates[0].Name); err != nil {
+				return err
+			}
+		}
 		issued, err := g.requestCredentials(command.Context(), auth.IssueRequest{Credentials: listCredentials(nodes), Lifetime: lifetime})
 		if err != nil {
 			return err

@@ -36,6 +36,19 @@ func (g *globalOptions) checkNewDatabase(ctx context.Context, database string, h
 	return err
 }
 
+// checkOnlyHubCredential refuses a first peer for a hub whose token that peer would reject.
+func (g *globalOptions) checkOnlyHubCredential(ctx context.Context, name string) error {
+	var listing struct {
+		Credentials []auth.CredentialInfo `json:"credentials"`
+	}
+	err := g.callServer(ctx, http.MethodGet, "/_credentials", nil, &listing)
+	if slices.ContainsFunc(listing.Credentials, func(info auth.CredentialInfo) bool { return info.Name == name && (info.Revoked || info.IsKeyRevoked) }) {
+		return newExitError(exitUsage, "the token of %[1]s or its signing key was revoked, so a peer would reject that hub: "+
+			"first write the output of `coppice credential issue %[1]s --replace` to its token file", name)
+	}
+	return err
+}
+
 // A hubUpdate is what an existing hub needs in order to exchange documents with the added ones.
 type hubUpdate struct {
 	Name string `json:"name"`

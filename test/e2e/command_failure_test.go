@@ -13,6 +13,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/test/clustertest"
 	"github.com/portmere/coppice/test/require"
 )
@@ -81,6 +82,21 @@ func TestImportSendsALargeDocumentAsMultipart(t *testing.T) {
 		}
 	}
 	expectText(t, runOnNode(t, hub, 4, "import", database, writeTemporaryFile(t, edit)), "conflict")
+}
+
+func TestFleetAddRefusesAPeerForAHubWhoseKeyWasRevoked(t *testing.T) {
+	t.Parallel()
+	hub, directory := startHub(t), filepath.Join(t.TempDir(), "fleet")
+	runCLI(t, 0, "", "fleet", "init", directory, "--database", database, "--hub", "localhost:1")
+	issueToken := func() string {
+		return runOnNode(t, hub, 0, "credential", "issue", "hub-1", "--role", "hub", "--replace")
+	}
+	credential, _ := auth.ParseServerCredential(auth.FormatServerCredential(strings.TrimSpace(issueToken())))
+	runOnNode(t, hub, 0, "key", "revoke", credential.KeyID)
+	listPath := writeTemporaryFile(t, "name,role,address,read,write\nhub-2,hub,localhost:2,,\n")
+	expectText(t, runOnNode(t, hub, 2, "fleet", "add", directory, "--list", listPath), "credential issue hub-1 --replace")
+	issueToken()
+	runOnNode(t, hub, 0, "fleet", "add", directory, "--list", listPath)
 }
 
 func TestFleetAddTellsTheHubsOrRefuses(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -25,4 +26,23 @@ func TestHubRenewsItsExpiredTokenUnlessItWasRevoked(t *testing.T) {
 			hub.requireReply(t, f.fleetToken, "GET /orders", expectedStatus, "")
 		})
 	}
+}
+
+func TestRestoredHubsWithExpiredTokensRecover(t *testing.T) {
+	knownbug.ExpectFailure(t, 300, "GET /orders on hub0: 503")
+	runAuthScenario(t, 2, func(t *testing.T, f *authFleet, _ *authServer) {
+		for _, hub := range f.hubs {
+			hub.link.Token = f.requestToken(hub, hub.name+"-short-lived", auth.RoleHub, time.Second).Token
+			hub.takeBackup()
+		}
+		for _, hub := range f.hubs {
+			hub.replaceDisk(hub.backup)
+		}
+		time.Sleep(quietTime)
+		for _, hub := range f.hubs {
+			hub.startProcess()
+		}
+		time.Sleep(quietTime)
+		f.hubs[0].requireReply(t, f.fleetToken, "GET /orders", http.StatusOK, "")
+	})
 }
