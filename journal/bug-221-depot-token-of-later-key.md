@@ -8,7 +8,9 @@
 
 **Fix.** A depot keeps, for each hub, the last token of each of four signing keys that this hub has accepted. If the hub lacks the current key, the depot sends its report
 with an earlier token, which the restore has made valid again. That report returns the keys, and also the revocation of that token, which is moved to its last page.
-The hub's rules are unchanged, and the earlier token is used for nothing else. Real processes recovered in 15 s with one hub and in 18 s with two.
+The hub's rules are unchanged, and the earlier token is used for nothing else.
+
+**Second fix.** The tester of the fix found that the hub answers 503, not 401, while it waits for its depots. The report thus followed that wait, and revoked tokens worked for up to 2 s. That 503 now starts it too.
 
 **Rejected.** If a token could bring its own chain of keys, the thief of a key that was revoked after the backup could bring that key back and sign an admin's token.
 

@@ -66,7 +66,7 @@ func (l *link) runSignedRevocationReturns() {
 	}
 }
 
-// returnWithAnyToken reports to the hub at hubURL. If that lacks the key of the current token, it reports with those
+// returnWithAnyToken reports to the hub at hubURL. If that may lack the key of the current token, it reports with those
 // that the hub has accepted earlier. Such a report returns that key, and revokes the earlier token again.
 func (l *link) returnWithAnyToken(ctx context.Context, authenticator *auth.Authenticator, hubURL string) error {
 	sendReport := func(token string) error {
@@ -74,19 +74,38 @@ func (l *link) returnWithAnyToken(ctx context.Context, authenticator *auth.Authe
 	}
 	token, key := l.getToken(), acceptedTokensPrefix+remote.RedactURL(hubURL)
 	err := sendReport(token)
-	var accepted []string
-	_, _ = l.database.DecodeMetadata(key, &accepted) // An unreadable list is replaced.
-	isStored := slices.Contains(accepted, token)
-	accepted = slices.DeleteFunc(accepted, func(other string) bool { return auth.HaveSameSigningKey(other, token) })
+	accepted, isStored := l.listAcceptedTokens(hubURL, token)
 	if err == nil && token != "" && !isStored {
 		// After a failure, the next connection stores it.
 		_ = l.database.PutMetadata(store.EncodeMetadata(key, slices.Insert(accepted[:min(len(accepted), maxAcceptedTokens-1)], 0, token)))
 	}
-	for index := 0; index < len(accepted) && auth.IsKeyUnknown(err); index++ {
+	for index := 0; index < len(accepted) && l.mayLackKey(err); index++ {
 		_ = sendReport(accepted[index]) // It fails once the hub has the token's revocation.
 		err = sendReport(token)
 	}
 	return err
+}
+
+// listAcceptedTokens returns those with another signing key than that of token, and whether token is stored too.
+func (l *link) listAcceptedTokens(hubURL, token string) (others []string, isStored bool) {
+	_, _ = l.database.DecodeMetadata(acceptedTokensPrefix+remote.RedactURL(hubURL), &others) // An unreadable list is replaced.
+	isStored = slices.Contains(others, token)
+	return slices.DeleteFunc(others, func(other string) bool { return auth.HaveSameSigningKey(other, token) }), isStored
+}
+
+// mayLackKey includes the answer of a hub that waits for its depots, which must get their reports before it admits clients.
+func (l *link) mayLackKey(failure error) bool {
+	return auth.IsKeyUnknown(failure) || l.isTokenUndecided(failure)
+}
+
+// requestReturnAfterRefusal reports to the hub at hubURL if an earlier token may succeed where a session had failure.
+func (l *link) requestReturnAfterRefusal(hubURL string, failure error) {
+	if l.signedRevocationTargets == nil || !l.mayLackKey(failure) {
+		return
+	}
+	if earlier, _ := l.listAcceptedTokens(hubURL, l.getToken()); len(earlier) > 0 {
+		l.requestSignedRevocationReturn(hubURL)
+	}
 }
 
 // CheckDepotReports lets a restored hub serve once every depot has returned its revocations.

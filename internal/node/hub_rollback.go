@@ -16,10 +16,10 @@ import (
 // A hub without a link has no source that could tell it that its disk is old, so its depots do.
 
 const (
-	// hubEpochsPrefix is followed by the URL of a hub, and holds the epoch ids of its latest Hello.
-	hubEpochsPrefix = "link/hub-epochs/"
-	// hubRollbackPrefix is followed by the same URL, and holds the unreported argument of its AcceptRollbackReport.
-	hubRollbackPrefix = "link/hub-rollback/"
+	// hubEpochsKey holds the epoch ids of the latest Hello of such a hub, whose address may change.
+	hubEpochsKey = "link/hub-epochs"
+	// hubRollbackKey holds the unreported argument of its AcceptRollbackReport.
+	hubRollbackKey = "link/hub-rollback"
 )
 
 // reportHubRollback tells the hub at serverURL if this depot has seen a later state than that of hello. It must precede
@@ -28,8 +28,7 @@ func (l *link) reportHubRollback(serverURL string, hello *protocol.Hello) {
 	if l.node.options.Role != RoleDepot || hello.Role != string(RoleHub) || hello.ReplicaID != 0 {
 		return
 	}
-	server := remote.RedactURL(serverURL)
-	epochID, err := l.detectHubRollback(server, hello.Epochs)
+	epochID, err := l.detectHubRollback(hello.Epochs)
 	if err != nil {
 		l.node.logger.Warn("cannot record whether the hub's disk is old", "database", l.settings.Database, "error", err)
 	}
@@ -49,19 +48,19 @@ func (l *link) reportHubRollback(serverURL string, hello *protocol.Hello) {
 			if response.StatusCode == http.StatusUnauthorized || response.StatusCode >= http.StatusTooManyRequests {
 				return remote.ReadStatusError(response)
 			}
-			return l.database.PutMetadataLazily(store.MetadataEntry{Key: hubRollbackPrefix + server})
+			return l.database.PutMetadataLazily(store.MetadataEntry{Key: hubRollbackKey})
 		})
 	})
 }
 
-// detectHubRollback returns the newest of epochs that this depot has seen, if server has lost what followed it
+// detectHubRollback returns the newest of epochs that this depot has seen, if the hub has lost what followed it
 // and has not been told so. Otherwise it returns 0.
-func (l *link) detectHubRollback(server string, epochs []protocol.Epoch) (epochID uint64, err error) {
+func (l *link) detectHubRollback(epochs []protocol.Epoch) (epochID uint64, err error) {
 	var seenIDs, currentIDs []uint64
-	if _, err := l.database.DecodeMetadata(hubEpochsPrefix+server, &seenIDs); err != nil {
+	if _, err := l.database.DecodeMetadata(hubEpochsKey, &seenIDs); err != nil {
 		return 0, err
 	}
-	if _, err := l.database.DecodeMetadata(hubRollbackPrefix+server, &epochID); err != nil {
+	if _, err := l.database.DecodeMetadata(hubRollbackKey, &epochID); err != nil {
 		return 0, err
 	}
 	sharedIndex := -1
@@ -79,11 +78,11 @@ func (l *link) detectHubRollback(server string, epochs []protocol.Epoch) (epochI
 			return epochID, err
 		}
 		if isAhead || sharedID != seenIDs[len(seenIDs)-1] {
-			epochID, entries = sharedID, append(entries, store.EncodeMetadata(hubRollbackPrefix+server, sharedID))
+			epochID, entries = sharedID, append(entries, store.EncodeMetadata(hubRollbackKey, sharedID))
 		}
 	}
 	if !slices.Equal(seenIDs, currentIDs) {
-		entries = append(entries, store.EncodeMetadata(hubEpochsPrefix+server, currentIDs))
+		entries = append(entries, store.EncodeMetadata(hubEpochsKey, currentIDs))
 	}
 	if entries != nil {
 		err = l.database.PutMetadataLazily(entries...)

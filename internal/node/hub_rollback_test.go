@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/require"
 )
@@ -39,5 +40,18 @@ func TestReportedRollbackAfterALongDowntimeRaisesTheAlarm(t *testing.T) {
 			t.Errorf("%+v: Damage() = %v after the report", test, damage)
 		}
 		require.NoError(t, hub.Close())
+	}
+}
+
+func TestDepotDetectsTheRollbackOfAHubAtAnotherAddress(t *testing.T) {
+	depot, database := openIsolatedNode(t, t.TempDir(), RoleDepot)
+	depot.SetOnline(false)
+	for index, serverURL := range []string{"https://hub.invalid", "https://replacement.invalid"} {
+		epochs := []protocol.Epoch{{ID: 1, FirstSequence: 1}, {ID: uint64(2 + index), FirstSequence: 5}}
+		depot.getLink("orders").reportHubRollback(serverURL, &protocol.Hello{Role: string(RoleHub), Epochs: epochs})
+	}
+	var epochID uint64
+	if _, err := database.DecodeMetadata(hubRollbackKey, &epochID); err != nil || epochID != 1 {
+		t.Errorf("the unreported epoch is %d, with the error %v, expected 1", epochID, err)
 	}
 }

@@ -101,9 +101,7 @@ func (l *link) observeSessions(client *replicate.Client, group *serverGroup, url
 	client.OnFailure = func(err error) {
 		onFailure(err)
 		l.gate.reportEvent(o.describeFailure(err))
-		if l.signedRevocationTargets != nil && auth.IsKeyUnknown(err) {
-			l.requestSignedRevocationReturn(urls[0]) // Each group of that link has one server.
-		}
+		l.requestReturnAfterRefusal(urls[0], err) // Each group of a depot's authDatabase has one server.
 	}
 	client.OnRoundEnd = func(isPartial bool) {
 		l.gate.reportEvent(readiness.RoundEnded{Source: o.source, IsPartial: isPartial, IsExhausted: o.isExhausted()})

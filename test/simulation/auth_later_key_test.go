@@ -40,7 +40,14 @@ func checkDepotTokenOfLaterKey(t *testing.T, isDepotNew, reissuesAfterRestore bo
 			depot.startProcess()
 			time.Sleep(quietTime)
 		}
-		if hub.restoreBackup(); reissuesAfterRestore {
+		hub.replaceDisk(hub.backup)
+		hub.startProcess()
+		for deadline := time.Now().Add(quietTime); time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
+			if status, _ := hub.sendRequest(replacedToken, http.MethodGet, "/orders", ""); status == http.StatusOK && !isDepotNew {
+				t.Fatal("the restored hub accepts a revoked token before its depot has reported")
+			}
+		}
+		if reissuesAfterRestore {
 			replaceDepotToken()
 		}
 		hub.requireReply(t, laterToken, "GET /orders", http.StatusOK, "")
