@@ -20,6 +20,8 @@ type Ancestry struct {
 	// WriterEntries is the result of AppendVersionVector, without the reserved entries.
 	WriterEntries []byte            `json:"writers"`
 	Fingerprints  FingerprintBlocks `json:"fingerprints,omitempty"`
+	// DeleteConflictCounter is set only for NewFingerprintRouting, whose Routing has none.
+	DeleteConflictCounter uint64 `json:"delete_conflict,omitzero"`
 }
 
 // ExportAncestry returns the ancestry to export with leaf, without fingerprints, or nil.
@@ -99,7 +101,7 @@ func (a *Ancestry) hasFingerprint(id RevisionID) bool {
 	return false
 }
 
-// NewFingerprintRouting returns a Routing that only has the fingerprints of a.
+// NewFingerprintRouting returns a Routing that only has the fingerprints and the delete conflict counter of a.
 func NewFingerprintRouting(a Ancestry) *Routing {
 	a.WriterEntries = AppendVersionVector(nil, nil)
 	a.LeafDots = slices.Repeat([][]byte{a.WriterEntries}, len(a.Leaves))

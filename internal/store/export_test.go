@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -93,23 +94,89 @@ func TestImportOfSeveralExportedLeavesReplacesAPrunedAncestor(t *testing.T) {
 			_, err := tablet.ExportLeaves("a", &export)
 			require.NoError(t, err)
 			lines, ancestor := strings.Split(export.String(), "\n")[1:test.branchCount+2], hub.getLeaves("a")[0]
-			importLines := func(lines []string) {
-				for _, line := range lines {
-					parsed, err := document.Parse([]byte(strings.TrimSuffix(line, ",")))
-					require.NoError(t, err)
-					hub.apply(Edit{ID: "a", Path: parsed.Path, Body: parsed.Body, Deleted: parsed.Deleted, Channels: parsed.Channels, Routing: parsed.Routing})
-				}
-			}
 			if test.isUploaded {
-				importLines(lines[1:])
+				hub.importLines(t, lines[1:])
 				requireEqual(t, "winner without the first line", hub.getLeaves("a")[0], ancestor)
 			}
 			for range 2 {
-				importLines(lines)
+				hub.importLines(t, lines)
 				requireEqual(t, "leaves", hub.getLeaves("a"), tablet.getLeaves("a"))
 				hub.requireCurrentChannels("a", map[bool]string{false: "other", true: "crew"}[test.isDeleted])
 				hub.requireDeleteConflict("a", false)
 			}
 		})
 	}
+}
+
+// importLeavesOf applies the ExportLeaves of the document "a" of source.
+func (f *fixture) importLeavesOf(t *testing.T, source *fixture) {
+	t.Helper()
+	var export strings.Builder
+	_, err := source.ExportLeaves("a", &export)
+	require.NoError(t, err)
+	f.importLines(t, strings.Split(export.String(), "\n")[1:len(source.getLeaves("a"))+1])
+}
+
+func (f *fixture) importLines(t *testing.T, lines []string) {
+	t.Helper()
+	for _, line := range lines {
+		parsed, err := document.Parse([]byte(strings.TrimSuffix(line, ",")))
+		require.NoError(t, err)
+		f.apply(Edit{ID: parsed.ID, Path: parsed.Path, Body: parsed.Body, Deleted: parsed.Deleted, Channels: parsed.Channels, Routing: parsed.Routing})
+	}
+}
+
+func TestImportOfADiscardedDeletionListsOnlyAConcurrentEdit(t *testing.T) {
+	for _, test := range []struct{ isEdited, isPulled bool }{{false, false}, {true, false}, {true, true}} {
+		hub, tablet := newFingerprintFixture(t, 0), newFingerprintFixture(t, 0)
+		hub.put("a", "first", "crew")
+		copyDocument(t, hub.Handle, tablet.Handle, "a", true)
+		for range 30 {
+			tablet.put("a", "edited", "crew")
+		}
+		tablet.apply(Edit{ID: "a", Parent: tablet.getLeaves("a")[0], Deleted: true, Body: []byte("{}")})
+		if test.isEdited {
+			hub.put("a", "concurrent", "crew")
+		}
+		if test.isPulled {
+			copyDocument(t, hub.Handle, tablet.Handle, "a", true)
+		}
+		hub.importLeavesOf(t, tablet)
+		hub.requireDeleteConflict("a", test.isEdited)
+	}
+}
+
+func TestImportOfADiscardedResolutionClosesOnlyItsOwnDeleteConflict(t *testing.T) {
+	for _, isDeletedAgain := range []bool{false, true} {
+		hub, tablet := newFixture(t), newFixture(t)
+		first := hub.put("a", "first", "crew")
+		copyDocument(t, hub.Handle, tablet.Handle, "a", true)
+		deletion := Edit{ID: "a", Parent: tablet.put("a", "edited", "crew"), Deleted: true, Body: []byte("{}")}
+		hub.apply(Edit{ID: "a", Parent: first, Deleted: true, Body: []byte("{}")})
+		copyDocument(t, tablet.Handle, hub.Handle, "a", false)
+		copyDocument(t, hub.Handle, tablet.Handle, "a", true)
+		hub.requireDeleteConflict("a", true)
+		tablet.apply(deletion)
+		tablet.put("a", "recreated", "crew")
+		if isDeletedAgain {
+			deletion.Parent = hub.put("a", "later", "crew")
+			hub.apply(deletion)
+		}
+		hub.importLeavesOf(t, tablet)
+		hub.requireDeleteConflict("a", isDeletedAgain)
+	}
+}
+
+func TestImportOfADiscardedOppositeResolutionIsNoDeleteConflict(t *testing.T) {
+	knownbug.ExpectFailure(t, 313, "HasDeleteConflict = true, expected false")
+	hub, tablet := newFixture(t), newFixture(t)
+	hub.addBranch("a", []string{"crew"}, "2-b", "1-a")
+	hub.addBranch("a", []string{"crew"}, "2-c", "1-a")
+	copyDocument(t, hub.Handle, tablet.Handle, "a", true)
+	leaves := hub.getLeaves("a")
+	tablet.apply(Edit{ID: "a", Parent: leaves[0], Deleted: true, Body: []byte("{}")})
+	hub.put("a", "resolved", "crew")
+	hub.apply(Edit{ID: "a", Parent: leaves[1], Deleted: true, Body: []byte("{}")})
+	hub.importLeavesOf(t, tablet)
+	hub.requireDeleteConflict("a", false)
 }

@@ -70,7 +70,12 @@ func (h *Handle) applyDiscardedEdit(t *transaction, c *change, edit Edit) (revis
 	if isExtension {
 		write.Finish(c.state, revision)
 	}
+	// An even counter has resolved nothing about a deletion that the export lacks.
+	if counter := ancestry.DeleteConflictCounter; counter > 0 && ancestry.AppliesTo(c.id, c.state) && (counter%2 == 1 || !ancestry.LacksTombstone(c.state)) {
+		c.state.RaiseDeleteConflictCounter(counter)
+	}
 	if c.state.Digest() != previousDigest {
+		residency.DetectImportedDeletion(c.id, c.state, &revtree.Routing{Ancestry: ancestry})
 		t.noteOwnEdit(c, revtree.Result{Changed: true})
 		c.isFromClient = true
 	}
