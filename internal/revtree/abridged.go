@@ -50,6 +50,7 @@ func (l *EncodedLeaf) ListsAncestor(id RevisionID) bool {
 }
 
 // FindForkGeneration returns the generation of the newest ancestor of l that the path of other includes, or 0.
+// Only l.Ancestors may be malformed.
 func (l *EncodedLeaf) FindForkGeneration(other *EncodedLeaf) uint64 {
 	return l.getPath().findForkGeneration(other.getPath())
 }

@@ -108,7 +108,7 @@ func (p path) iterateAncestors() iter.Seq2[uint64, []byte] {
 	return func(yield func(uint64, []byte) bool) {
 		generation := p.tip.generation
 		for data := p.ancestors.data; len(data) > 0; {
-			length := getEncodedHashLength(data[0])
+			length := min(getEncodedHashLength(data[0]), len(data))
 			generation--
 			if !yield(generation, data[:length]) {
 				return
