@@ -8,6 +8,6 @@
 
 **Fix.** The attachment is listed without a link.
 
-**Test.** `TestConsoleResolution`, its last case.
+**Test.** `TestConsoleResolution`, the case of such names.
 
 **Cost.** None.

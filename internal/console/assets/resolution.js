@@ -49,7 +49,8 @@ export function createResolutionEditor(database, id, tree) {
   };
   const acceptChanges = async () => {
     const rebased = draft && await rebaseDraft(database, id, tree, draft);
-    updateDraft({ ...rebased, reviewed: current });
+    if (rebased) updateDraft({ ...rebased, reviewed: current });
+    else replaceDraft(undefined);
     unpinSnapshot();
     pinSnapshot(database, id, current);
     openLink();
@@ -107,7 +108,7 @@ function listDigests(body) {
  * @param {string} id
  * @param {Tree} tree
  * @param {Draft} draft
- * @returns {Promise<Partial<Draft>>}
+ * @returns {Promise<Partial<Draft> | undefined>} undefined for an unedited draft without a known successor, whose body would overwrite newer edits
  */
 async function rebaseDraft(database, id, tree, draft) {
   const { liveRevisions } = takeSnapshot(tree);
@@ -118,9 +119,10 @@ async function rebaseDraft(database, id, tree, draft) {
     while (ancestor && ancestor !== draft.revision) ancestor = parents.get(ancestor);
     return ancestor;
   });
+  if (!descendant && !draft.isEdited) return undefined;
   const { revision, body } = await fetchVersion(database, id, descendant ?? liveRevisions[0]);
   const digests = listDigests(body);
-  if (descendant && !draft.isEdited) return { revision, body, digests };
+  if (!draft.isEdited) return { revision, body, digests };
   const [original, typed] = [new Map(draft.digests), new Map(listAttachments(validateBody(draft.body)))];
   const isOriginal = (/** @type {string} */ name, /** @type {string | undefined} */ digest) => original.has(name) && original.get(name) === digest;
   const attachments = [

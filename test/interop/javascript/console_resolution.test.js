@@ -235,3 +235,15 @@ test("attachments whose names a browser cannot request do not block the resoluti
   assert.deepEqual(Object.keys((await callServer("GET", "/orders/dots"))._attachments).sort(), [".", ".."]);
   await page.getByRole("cell", { name: "..", exact: true }).waitFor();
 });
+
+test("an unedited draft does not overwrite the successor of a pruned leaf", async () => {
+  await writeLeaves("pruned", ["a", "b"]);
+  await openPage("document", { id: "pruned" });
+  await clickButton("Use this version");
+  const hashes = Array.from({ length: 1001 }, (_, index) => `n${1001 - index}`);
+  await writeRevision("pruned", [...hashes, "a"]);
+  await page.reload();
+  await acceptChanges();
+  await waitForText("Compare");
+  assert.equal(await getEditor().isVisible(), false);
+});
