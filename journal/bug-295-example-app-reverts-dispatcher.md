@@ -7,6 +7,7 @@
 **Cause.** `mergeNotes` resolved every conflict to the winner's body, with its `channels`, as the console did in bug 58.
 
 **Fix.** The app leaves a delete conflict, or leaves with different channels, to the dispatcher. The Go manual states the rule.
+It also skips a conflicted design document, whose refused resolution had failed every sync.
 
 **Test.** `TestExampleAppWorksOfflineAndSyncs`.
 

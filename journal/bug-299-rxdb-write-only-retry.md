@@ -9,6 +9,8 @@
 **Open.** No code was tried. The server could acknowledge a request whose content gives the id of the stored root. It does not store who created a document,
 so every crew that writes to the shared channel could then test guesses of another crew's report. That leak is worse than the stall.
 
-**Test.** `TestRxDBRepeatsACreationInAWriteOnlyChannel`, expected to fail.
+For the same reason, the repetition of a handover is stored as a second leaf with the same body.
+
+**Test.** `TestRxDBRepeatsACreationInAWriteOnlyChannel` and `TestRxDBRepeatsAHandover`, expected to fail.
 
 **Cost.** None.

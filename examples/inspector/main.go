@@ -19,6 +19,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 
 	"github.com/portmere/coppice"
 )
@@ -151,6 +152,9 @@ func syncOrders(ctx context.Context, db *coppice.DB, output io.Writer) error {
 	}
 	fmt.Fprintf(output, "Uploaded %d and downloaded %d orders.\n", progress.Uploaded, progress.Downloaded)
 	for id, err := range db.Conflicts("") {
+		if strings.HasPrefix(id, "_design/") {
+			continue // Only a server may resolve the conflict of an index.
+		}
 		if err == nil {
 			err = mergeNotes(db, id)
 		}

@@ -123,14 +123,28 @@ func TestRepeatedCreationOfAReassignedDocumentIsAConflictRow(t *testing.T) {
 	s.get("/db/order?open_revs=all", "Accept", "application/json").check("*.ok._id", "order")
 }
 
-func TestRxDBRepeatsACreationInAWriteOnlyChannel(t *testing.T) {
-	knownbug.ExpectFailure(t, 299, "0.ok = -")
-	s := startTestServer(t)
+func (s *testServer) withWriteOnlyChannel() *testServer {
 	issued, err := s.authenticator.Issue(auth.IssueRequest{Credentials: []auth.Credential{
 		{Name: "crew", Role: auth.RoleTablet, Grants: auth.Grants{"db": {Read: []string{"crew"}, Write: []string{"crew", "depot"}}}},
 	}})
-	require.NoError(t, err)
-	s.token = issued[0].Token
+	require.NoError(s.t, err)
+	restricted := *s
+	restricted.token = issued[0].Token
+	return &restricted
+}
+
+func TestRxDBRepeatsAHandover(t *testing.T) {
+	knownbug.ExpectFailure(t, 299, "*.ok._id = order order")
+	s := startTestServer(t)
+	crew := s.withWriteOnlyChannel()
+	crew.put("/db/order?rev="+s.put("/db/order", `{"channels":["crew"]}`), `{"channels":["depot"]}`)
+	crew.expect(201, "POST", "/db/_bulk_docs", `{"docs":[{"_id":"order","_deleted":false,"channels":["depot"]}]}`).check("0.ok", "true")
+	s.get("/db/order?open_revs=all", "Accept", "application/json").check("*.ok._id", "order")
+}
+
+func TestRxDBRepeatsACreationInAWriteOnlyChannel(t *testing.T) {
+	knownbug.ExpectFailure(t, 299, "0.ok = -")
+	s := startTestServer(t).withWriteOnlyChannel()
 	for range 2 {
 		s.expect(201, "POST", "/db/_bulk_docs", `{"docs":[{"_id":"report","_deleted":false,"channels":["depot"]}]}`).check("0.ok", "true")
 	}
