@@ -165,7 +165,8 @@ func TestPinWithoutANameCoversTheDocument(t *testing.T) {
 	c, fleet := addFleet(t, 1, 0, 1)
 	tablet := fleet.Tablets[0]
 	require.NoError(t, c.Start(t.Context()))
-	runOnNode(t, tablet, 0, "put", database, "order", `{}`)
+	runOnNode(t, tablet, 0, "sync", database)
+	runOnNode(t, tablet, 0, "put", database, "order", fmt.Sprintf(`{"channels":[%q]}`, tablet.Config.Links[0].Channels[0]))
 	for _, step := range [][2]string{{"pin", "order"}, {"unpin", ""}} {
 		runOnNode(t, tablet, 0, "attachments", step[0], database, "order")
 		if listed := runOnNode(t, tablet, 0, "attachments", "pins", database); listed != step[1] {
