@@ -9,6 +9,6 @@
 **Fix.** A depot that refuses a document of which it has no record requests it from its upstream in the next round, and stores a confirmed removal as an eviction marker. The marker has
 the channel history that the upstream states. Taking it from the client was rejected, since a history grants access.
 
-**Test.** `TestReaderLosesAReassignedDocumentBehindAnEmptiedDepot`.
+**Test.** `TestReaderLosesAReassignedDocumentBehindAnEmptiedDepot`, also with a document that is large enough to be staged, which the first fix missed.
 
 **Cost.** One request upstream for each such refusal, for at most 4,096 ids at a time. The tablet's syncs fail until the answer, which takes up to a minute, and needs both hubs.

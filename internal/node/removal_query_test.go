@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -12,13 +13,19 @@ import (
 )
 
 func TestReaderLosesAReassignedDocumentBehindAnEmptiedDepot(t *testing.T) {
+	for _, bodyBytes := range []int{10, 400_000} {
+		checkReaderBehindEmptiedDepot(t, bodyBytes)
+	}
+}
+
+func checkReaderBehindEmptiedDepot(t *testing.T, bodyBytes int) {
 	runFleetTest(t, func(t *testing.T, f *fleet) {
 		f.grants["token"] = store.Access{Name: "reader", Tier: store.TierDevice, Read: []string{"crew"}}
 		hub := f.add("hub", node.RoleHub, node.Link{})
 		link := node.Link{Database: databaseName, Upstreams: buildURLs("hub"), Channels: []string{"crew"}}
 		depot := f.add("depot", node.RoleDepot, link)
 		reader := f.add("reader", node.RoleTablet, node.Link{Upstreams: buildURLs("depot"), Channels: []string{"crew"}, Token: "token", Manual: true})
-		hub.edit("order", "crew")
+		(&resumeFixture{fleet: f, random: rand.NewChaCha8([32]byte{})}).writeDocument(hub, "order", bodyBytes, 0)
 		waitUntilQuiescent()
 		reader.sync()
 		hub.edit("order", "other")

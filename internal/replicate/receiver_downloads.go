@@ -371,6 +371,8 @@ func (m *downloadManager) mergeStagedState(ctx context.Context, id string, unobt
 	}
 	if err == nil && m.servesSubscriber() && isStaleState(&result) {
 		err = m.removals.repeatRemovals([]string{id})
+	} else if err == nil && m.servesSubscriber() && errors.Is(result.Err, store.ErrForbidden) {
+		err = m.database.QueryRemovals([]string{id})
 	}
 	return result, isCurrent, err
 }
