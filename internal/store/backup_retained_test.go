@@ -2,15 +2,19 @@ package store
 
 import (
 	"bytes"
+	"context"
+	"fmt"
 	"io"
 	"maps"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/test/bubbletest"
 	"github.com/portmere/coppice/test/objecttest"
 	"github.com/portmere/coppice/test/require"
 )
@@ -96,4 +100,35 @@ func TestOfflineEditGetsARetainedObjectThatHasReturned(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, content.Close())
 	}
+}
+
+// delayedObjectServer answers each download after a second.
+type delayedObjectServer struct{ objecttest.Server }
+
+func (s *delayedObjectServer) GetObject(ctx context.Context, name string, offset int64) (io.ReadCloser, error) {
+	time.Sleep(time.Second)
+	return s.Server.GetObject(ctx, name, offset)
+}
+
+func TestPageOfLostRetainedObjectsTakesBoundedTime(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
+		server, contents := new(delayedObjectServer), make([]string, 70)
+		hub := openFixture(t, Options{FS: vfs.NewCrashableMem(), Directory: fixtureDirectory, Objects: server, Profile: ProfileServer})
+		require.NoError(t, hub.store.bucket.BindDirectory(1))
+		for index := range contents {
+			contents[index] = fmt.Sprint("photo-", index)
+		}
+		hub.putRetainedAttachments(contents...)
+		server.UpdateObjects(func(objects map[string][]byte) { clear(objects) })
+		require.ErrorIs(t, hub.store.Backup(t.Context(), io.Discard), blob.ErrCorruption)
+
+		for afterKey, listedCount := []byte(retainedPrefix), 0; listedCount < len(contents); {
+			startTime := time.Now()
+			page, err := hub.ListRetentions(afterKey)
+			if duration := time.Since(startTime); err != nil || len(page) == 0 || duration > 30*time.Second {
+				t.Fatalf("ListRetentions() = %d retentions, %v after %v, expected some within 30s", len(page), err, duration)
+			}
+			afterKey, listedCount = page[len(page)-1].Key, listedCount+len(page)
+		}
+	})
 }

@@ -16,7 +16,8 @@ import (
 // A hub retains only what it has seen a document lose. It copies the rest from its peers, so that
 // replacing their disks in turn loses nothing.
 
-const retentionPageSize = 1024
+// A page ends at either limit, because each quarantined object takes a request to the bucket.
+const retentionPageSize, retentionPageDuration = 1024, 10 * time.Second
 
 // A Retention is one key of retentionPrefixes, as hubs exchange it.
 type Retention struct {
@@ -34,6 +35,7 @@ func (h *Handle) ListRetentions(afterKey []byte) (retentions []Retention, err er
 	if !h.access.IsFull() {
 		return nil, fmt.Errorf("%w: listing retained attachments needs full access", ErrForbidden)
 	}
+	startTime, isPageFull := time.Now(), false
 	for _, prefix := range retentionPrefixes {
 		bounds := kv.NewPrefixRange(d.space.AppendKey(nil, layout.KindMetadata, prefix))
 		if strings.HasPrefix(string(afterKey), prefix) {
@@ -53,11 +55,12 @@ func (h *Handle) ListRetentions(afterKey []byte) (retentions []Retention, err er
 				length, isPresent := d.findBlobLength(sha)
 				retention.Length, retention.IsLost = length, !isPresent
 			}
-			if retentions = append(retentions, retention); len(retentions) == retentionPageSize {
+			retentions = append(retentions, retention)
+			if isPageFull = len(retentions) == retentionPageSize || time.Since(startTime) > retentionPageDuration; isPageFull {
 				return kv.ErrStopIteration
 			}
 			return nil
-		}); err != nil || len(retentions) == retentionPageSize {
+		}); err != nil || isPageFull {
 			return retentions, err
 		}
 	}
