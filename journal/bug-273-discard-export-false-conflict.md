@@ -14,4 +14,4 @@ the version vector of `export --history`, which would admit channels that the se
 **Several leaves.** The tester of the operator's tools found the conflict again in any order with a second leaf, even an old tombstone. Such an export now has the fingerprints too.
 They do not tell which leaf is the descendant, so the import removes a leaf only once the document contains every exported one. The winner routes the document.
 A first version applied them only on a line above the ancestor's generation, and missed a tombstone that the tablet had written. Test: `TestImportOfSeveralExportedLeavesReplacesAPrunedAncestor`.
-If the server has pruned one of the other exported leaves, the ancestor still stays as a conflict; that follows from the code, and was not run.
+If the server has pruned one of the other exported leaves, the ancestor still stays as a conflict: `TestImportReplacesAPrunedAncestorAfterTheServerPrunedAnotherExportedLeaf` is expected to fail.

@@ -23,7 +23,7 @@ It costs up to 1,000 requests for each such page. The tester of this fix found t
 `TestExportCompletesAfterFindingSeveralDamagedAttachmentsOfOneDocument`. `export --history` also repeats its request without `routing`, which a server of 0.2.0 refuses.
 
 **Left.** `import` refuses the stub, because a line without it would remove the attachment. A listing with `attachments=true` fails. Stock peers do not get that document, because they would delete their copy.
-`TestListingWithAttachmentsOutlastsMissingContent` is expected to fail.
+`TestListingWithAttachmentsOutlastsMissingContent` and `TestStockReplicatorGetsADocumentWithMissingContent` are expected to fail.
 
 **Attempt that was undone.** In commit 1870b8e, `export` asked for stubs with a new parameter, named them and exited with 6. A server of 0.2.0 refused the parameter, which broke the manual's rollback.
 A manual depot exported a stub for a photo that its hub had again, and a lost file without a marker still failed the export.

@@ -52,6 +52,13 @@ func TestListingWithAttachmentsOutlastsMissingContent(t *testing.T) {
 	s.get("/db/_all_docs?include_docs=true&attachments=true").check("rows.*.id", "order other")
 }
 
+func TestStockReplicatorGetsADocumentWithMissingContent(t *testing.T) {
+	knownbug.ExpectFailure(t, 49, "results.*.id")
+	s := startTestServer(t)
+	s.putWithoutContent(t, []byte("photo"))
+	s.get("/db/_changes?style=all_docs").check("results.*.id", "order")
+}
+
 func TestMissingContentIsReportedAndStopsNoStockReplicator(t *testing.T) {
 	s, content := startTestServer(t), []byte("photo")
 	s.expect(http.StatusCreated, "PUT", "/db/foreign/photo", string(content))

@@ -180,3 +180,18 @@ func TestImportOfADiscardedOppositeResolutionIsNoDeleteConflict(t *testing.T) {
 	hub.importLeavesOf(t, tablet)
 	hub.requireDeleteConflict("a", false)
 }
+
+func TestImportReplacesAPrunedAncestorAfterTheServerPrunedAnotherExportedLeaf(t *testing.T) {
+	knownbug.ExpectFailure(t, 273, "leaf count = 3, expected 2")
+	hub, tablet := newFingerprintFixture(t, 0), newFingerprintFixture(t, 0)
+	hub.addBranch("a", []string{"crew"}, "2-b", "1-a")
+	hub.addBranch("a", []string{"crew"}, "2-c", "1-a")
+	copyDocument(t, hub.Handle, tablet.Handle, "a", true)
+	hubLeaf := hub.getLeaves("a")[1]
+	for range 30 {
+		tablet.put("a", "moved", "other")
+		hubLeaf = hub.apply(Edit{ID: "a", Parent: hubLeaf, Body: []byte("{}"), Channels: []string{"crew"}})
+	}
+	hub.importLeavesOf(t, tablet)
+	requireEqual(t, "leaf count", len(hub.getLeaves("a")), 2)
+}
