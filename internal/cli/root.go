@@ -2,6 +2,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -27,17 +28,20 @@ const (
 const cleanupTimeout = 2 * time.Second
 
 // Main runs the process's command line and returns its exit code. The first SIGINT
-// or SIGTERM cancels the command; the second ends the process.
+// or SIGTERM cancels the command; the second ends the process. A failed write to standard output fails the command.
 func Main() int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
 	g := &globalOptions{}
-	command, err := newRootCommand(g).ExecuteContextC(ctx)
-	if err == nil {
+	root, output := newRootCommand(g), &errorRecordingWriter{output: os.Stdout}
+	root.SetOut(output)
+	command, err := root.ExecuteContextC(ctx)
+	writeError := output.getFirstError()
+	if err = cmp.Or(err, writeError); err == nil {
 		return exitSuccess
 	}
 	fmt.Fprintf(os.Stderr, "coppice: %s\n", describeError(err))
-	if g.command == nil {
+	if g.command == nil && writeError == nil {
 		fmt.Fprintf(os.Stderr, "Run '%s --help' for usage.\n", command.CommandPath())
 		return exitUsage
 	}
