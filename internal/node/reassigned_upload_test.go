@@ -27,3 +27,15 @@ func TestSyncThatUploadsAHandoverHidesTheDocument(t *testing.T) {
 		f.tablet.requireDocumentCount(0)
 	})
 }
+
+func TestSyncThatMovesADocumentIntoTheSubscriptionDownloadsItsOtherLeaves(t *testing.T) {
+	runResumeTest(t, func(f *resumeFixture) {
+		f.hub.edit("first", "crew")
+		f.tablet.edit("first", "other")
+		f.tablet.setLink("other", "hub")
+		f.useSlowLink(1 << 30) // The pull ends before the edit arrives.
+		f.tablet.sync()
+		f.hub.requireGenerations("first", 2, 2)
+		f.tablet.requireGenerations("first", 2, 2)
+	})
+}

@@ -74,7 +74,7 @@ func (c *Client) RunOnce(ctx context.Context) (Result, error) {
 	}
 }
 
-// runOneShotSession repeats the session if the server has discarded a pushed leaf or reassigned its document, so that this node no longer shows it.
+// runOneShotSession repeats the session if the server has discarded a pushed leaf or reassigned its document, so that this node shows the result.
 func (c *Client) runOneShotSession(ctx context.Context, dial dialResult, options ClientOptions) (Result, error) {
 	result, err := c.runSession(ctx, dial, options)
 	if err != nil || !result.Push.hasSupersededLeaf {

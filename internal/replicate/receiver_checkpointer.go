@@ -63,7 +63,7 @@ func (c *checkpointer) countChanges(results []store.MergeResult) {
 			c.position.ChangedCount++
 			c.isReportStale = true
 		}
-		if results[i].HasSupersededLeaf || c.isOutsideSubscription(results[i].ConflictChannels) {
+		if results[i].HasSupersededLeaf || c.isOutsideSubscription(results[i].ConflictChannels) || c.isOutsideSubscription(results[i].PreviousChannels) {
 			c.position.HasSupersededLeaf, c.isReportStale = true, true
 		}
 	}

@@ -167,6 +167,13 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 	if merged.Changed && !batch.FromUpstream && (c.state.LeafCount() > 1 || len(c.state.ChannelHistory()) > len(c.state.Winner().Channels)) {
 		result.ConflictChannels = append([]string{}, c.state.CurrentChannels()...)
 	}
+	if merged.Changed && !batch.FromUpstream && c.state.LeafCount() > 1 {
+		for channel, isCurrent := range c.previous.Channels.All() {
+			if isCurrent {
+				result.PreviousChannels = append(result.PreviousChannels, string(channel))
+			}
+		}
+	}
 	if (merged.Changed || c.refetch.action == refetchEndDispute) && c.state.Digest() == transfer.Digest() {
 		c.origin = batch.Origin
 	} else if merged.Changed && options.VerifyID != nil && transfer.HasLeavesOf(c.state) {

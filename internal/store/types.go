@@ -283,6 +283,8 @@ type MergeResult struct {
 	NeedsFingerprints bool
 	// ConflictChannels has the current channels if a client has changed a document that has several leaves or a former channel, and is otherwise nil.
 	ConflictChannels []string
+	// PreviousChannels has the channels that were current before a client's change that left several leaves, and is otherwise nil.
+	PreviousChannels []string
 	// If IsIncomplete is set, nothing was stored. The caller stages what is missing, which may be
 	// nothing, and requests the document again with VersionVector as the staged version vector.
 	IsIncomplete  bool
