@@ -13,3 +13,6 @@ For any other credential a digest would be a proof of access.
 **Test.** `TestImportOfADiscardFindsTheRetainedContentOfAStub`.
 
 **Cost.** One member, which CouchDB and earlier releases ignore. After the 30 days of retention the photo is gone, as in bug 10, and the stub must be removed from the file.
+
+**Left.** The tester of this fix found that `import` still fails with `missing_stub` if the order has the content under another name: referenced content has no retention, and a stub otherwise matches by name.
+`TestImportOfADiscardFindsTheRenamedContentOfAStub` is expected to fail.

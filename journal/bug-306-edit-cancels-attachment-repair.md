@@ -9,3 +9,6 @@
 **Test.** `TestEditDoesNotCancelTheRepairOfAnAttachment`, `TestLostAttachmentThatNoUpstreamHasBlocksNoPull`.
 
 **Cost.** If no upstream has the content, the pull lists the document as set aside until it is written without it. Its changes still arrive.
+
+**Left.** The tester of this fix found that a depot which has dropped the order after a reassignment needs the photo from the tablet, and defers the edit until the tablet reaches a hub.
+`TestEditWithALostAttachmentPassesADepotAfterAReassignment` is expected to fail.

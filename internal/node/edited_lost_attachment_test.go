@@ -5,6 +5,7 @@ import (
 
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -50,5 +51,28 @@ func TestLostAttachmentThatNoUpstreamHasBlocksNoPull(t *testing.T) {
 		tablet.edit("a", "crew")
 		tablet.sync()
 		hub.requireAttachments("a", "2", "4")
+	})
+}
+
+func TestEditWithALostAttachmentPassesADepotAfterAReassignment(t *testing.T) {
+	knownbug.ExpectFailure(t, 306, `hub holds generations [2] of "a", expected [2 2]`)
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		hub := f.add("hub", node.RoleHub, node.Link{})
+		photo := hub.attachPhoto("a")
+		f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub"), Channels: []string{"crew"}})
+		waitUntilQuiescent()
+		tablet := f.addTablet("tablet", "crew", "depot")
+		tablet.sync()
+		tablet.edit("a", "crew", photo)
+		tablet.removeBlobFiles(photo.SHA256)
+		require.ErrorIs(t, tablet.fetchPhoto("a", photo), store.ErrCorruption)
+		hub.edit("a", "other", photo)
+		waitUntilQuiescent()
+		for range 3 {
+			_, err := tablet.Sync(t.Context(), databaseName, nil)
+			t.Log("Sync returned", err)
+			waitUntilQuiescent()
+		}
+		hub.requireGenerations("a", 2, 2)
 	})
 }
