@@ -18,3 +18,5 @@ that one with `key_revoked`, and `fleet add` refuses until it is replaced (`Test
 
 **Left.** If every hub is restored after all their tokens have expired, each renews with a key that its restore has generated, and that no peer knows. Accepting the expired
 token would void every hub token's expiry. `TestRestoredHubsWithExpiredTokensRecover` is expected to fail.
+
+**Also left.** `fleet add` does not notice a revoked key on a hub of 0.3.0, nor a replaced token that was never installed.

@@ -10,3 +10,8 @@ peers was rejected: in a fleet of two hubs, it would also stop the one that has 
 **Tests.** `TestTwoHubsDoNotIgnoreAThirdThatHasRevokedTheirKey`, `TestRevokedHubDoesNotStopTheOtherTwo`.
 
 **Cost.** Those hubs answer 503 until they have new tokens, as one of two hubs does.
+
+**Left.** The tester of this fix found these cases, for which no code was tried. The reason is not stored, so both hubs accept the key again if they restart while the third is down:
+`TestBlockOfARevokedKeySurvivesARestart`. And the fix lets a hub that has revoked its peers block them also after it is stopped and revoked, until both restart: `TestRevokingAStoppedHubEndsItsBlock`.
+A peer is judged by its name, so a revoked hub regains that power if its name is issued again.
+The fix stays, since accepting a revoked key was worse. Storing the reason alone would remove that remedy.

@@ -26,3 +26,5 @@ A false report costs one such comparison for each start of the hub, so tablets m
 **Left.** A volume snapshot keeps the marker's times, so a node that starts from one and reaches nobody cannot tell. Nor can a single hub, which has
 no source to wait for (`TestOnlyHubOnAVolumeSnapshotDeniesNoLostDocument`). Its disk equals, bit for bit, that of a node that lost power at the time of the
 snapshot. Any rule that refuses the one refuses the other, and a node must serve offline after a power loss.
+
+After a depot has failed over to an old copy of the only hub, it reports the intact hub too. That is such a false report.

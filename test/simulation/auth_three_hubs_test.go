@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -55,5 +56,38 @@ func TestRevokedHubDoesNotStopTheOtherTwo(t *testing.T) {
 		for _, hub := range f.hubs[:2] {
 			hub.requireReply(t, f.fleetToken, "GET /orders", http.StatusOK, "")
 		}
+	})
+}
+
+func TestBlockOfARevokedKeySurvivesARestart(t *testing.T) {
+	knownbug.ExpectFailure(t, 311, "on hub1: 200")
+	runAuthScenario(t, 3, func(t *testing.T, f *authFleet, depot *authServer) {
+		depot.losePower()
+		credential, _ := auth.ParseServerCredential(auth.FormatServerCredential(f.fleetToken))
+		f.revokeWhileUnlinked(func() { require.NoError(t, f.hubs[0].process.authenticator.RevokeKey(credential.KeyID)) })
+		for _, hub := range f.hubs {
+			hub.losePower()
+		}
+		for _, hub := range f.hubs[1:] {
+			hub.startProcess()
+		}
+		time.Sleep(quietTime)
+		f.hubs[1].requireReply(t, f.fleetToken, "GET /orders", http.StatusServiceUnavailable, "")
+	})
+}
+
+func TestRevokingAStoppedHubEndsItsBlock(t *testing.T) {
+	knownbug.ExpectFailure(t, 311, "cannot receive revocations")
+	runAuthScenario(t, 3, func(t *testing.T, f *authFleet, depot *authServer) {
+		depot.losePower()
+		f.revokeWhileUnlinked(func() {
+			for _, hub := range f.hubs[:2] {
+				require.NoError(t, f.hubs[2].process.authenticator.Revoke(hub.name, false))
+			}
+		})
+		f.hubs[2].losePower()
+		require.NoError(t, f.hubs[0].process.authenticator.Revoke(f.hubs[2].name, false))
+		time.Sleep(quietTime)
+		f.hubs[0].requireReply(t, f.fleetToken, "GET /orders", http.StatusOK, "")
 	})
 }
