@@ -20,3 +20,5 @@ The hub's rules are unchanged, and the earlier token is used for nothing else.
 
 **Left.** No depot may have such a token: all are new or have lost their disks, or the tokens of their last connections have expired (`TestRestoredHubAdmitsANewDepotWhoseTokenHasALaterKey`).
 The hub then cannot tell a depot from that thief. Issue a new token to one depot, which returns the keys of the others.
+
+**Third fix.** The tokens were stored by URL, so a hub that was restored at another address got no report. The depot now keeps one list: `TestRestoredHubAtAnotherURLGetsTheLaterKeys`.

@@ -9,7 +9,6 @@ import (
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/backoff"
 	"github.com/portmere/coppice/internal/node/readiness"
-	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -18,9 +17,9 @@ import (
 const signedRevocationTimeout = 30 * time.Second
 
 const (
-	// acceptedTokensPrefix is followed by the URL of a hub, and holds the last token of each signing key that it has accepted, newest first.
-	acceptedTokensPrefix = "link/accepted-tokens/"
-	maxAcceptedTokens    = 4
+	// acceptedTokensKey holds the last token of each signing key that a hub has accepted, newest first.
+	acceptedTokensKey = "link/accepted-tokens"
+	maxAcceptedTokens = 4
 )
 
 // requestSignedRevocationReturn replaces a request that has not started.
@@ -67,17 +66,17 @@ func (l *link) runSignedRevocationReturns() {
 }
 
 // returnWithAnyToken reports to the hub at hubURL. If that may lack the key of the current token, it reports with those
-// that the hub has accepted earlier. Such a report returns that key, and revokes the earlier token again.
+// that a hub has accepted earlier. Such a report returns that key, and revokes the earlier token again.
 func (l *link) returnWithAnyToken(ctx context.Context, authenticator *auth.Authenticator, hubURL string) error {
 	sendReport := func(token string) error {
 		return authenticator.ReturnSignedRevocations(ctx, l.node.httpClient.Client, hubURL, buildTokenHeader(token))
 	}
-	token, key := l.getToken(), acceptedTokensPrefix+remote.RedactURL(hubURL)
+	token := l.getToken()
 	err := sendReport(token)
-	accepted, isStored := l.listAcceptedTokens(hubURL, token)
+	accepted, isStored := l.listAcceptedTokens(token)
 	if err == nil && token != "" && !isStored {
 		// After a failure, the next connection stores it.
-		_ = l.database.PutMetadata(store.EncodeMetadata(key, slices.Insert(accepted[:min(len(accepted), maxAcceptedTokens-1)], 0, token)))
+		_ = l.database.PutMetadata(store.EncodeMetadata(acceptedTokensKey, slices.Insert(accepted[:min(len(accepted), maxAcceptedTokens-1)], 0, token)))
 	}
 	for index := 0; index < len(accepted) && l.mayLackKey(err); index++ {
 		_ = sendReport(accepted[index]) // It fails once the hub has the token's revocation.
@@ -87,8 +86,8 @@ func (l *link) returnWithAnyToken(ctx context.Context, authenticator *auth.Authe
 }
 
 // listAcceptedTokens returns those with another signing key than that of token, and whether token is stored too.
-func (l *link) listAcceptedTokens(hubURL, token string) (others []string, isStored bool) {
-	_, _ = l.database.DecodeMetadata(acceptedTokensPrefix+remote.RedactURL(hubURL), &others) // An unreadable list is replaced.
+func (l *link) listAcceptedTokens(token string) (others []string, isStored bool) {
+	_, _ = l.database.DecodeMetadata(acceptedTokensKey, &others) // An unreadable list is replaced.
 	isStored = slices.Contains(others, token)
 	return slices.DeleteFunc(others, func(other string) bool { return auth.HaveSameSigningKey(other, token) }), isStored
 }
@@ -103,7 +102,7 @@ func (l *link) requestReturnAfterRefusal(hubURL string, failure error) {
 	if l.signedRevocationTargets == nil || !l.mayLackKey(failure) {
 		return
 	}
-	if earlier, _ := l.listAcceptedTokens(hubURL, l.getToken()); len(earlier) > 0 {
+	if earlier, _ := l.listAcceptedTokens(l.getToken()); len(earlier) > 0 {
 		l.requestSignedRevocationReturn(hubURL)
 	}
 }

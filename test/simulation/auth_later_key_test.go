@@ -15,14 +15,6 @@ import (
 func checkDepotTokenOfLaterKey(t *testing.T, isDepotNew, reissuesAfterRestore bool) {
 	runAuthScenario(t, 1, func(t *testing.T, f *authFleet, depot *authServer) {
 		hub := f.hubs[0]
-		replaceDepotToken := func() {
-			grants := auth.Grants{databaseName: {Read: []string{auth.AllChannels}, Write: []string{auth.AllChannels}}}
-			issued, err := hub.process.authenticator.Issue(auth.IssueRequest{Credentials: []auth.Credential{{Name: depot.name, Role: auth.RoleDepot, Grants: grants}}, Replace: true})
-			require.NoError(t, err)
-			depot.link.Token = issued[0].Token
-			require.NoError(t, depot.process.node.SetLink(depot.link))
-			time.Sleep(quietTime)
-		}
 		hub.takeBackup()
 		for range 2 {
 			hub.requireReply(t, "", "POST /_keys", http.StatusCreated, "")
@@ -34,7 +26,7 @@ func checkDepotTokenOfLaterKey(t *testing.T, isDepotNew, reissuesAfterRestore bo
 		time.Sleep(quietTime)
 		replacedToken := depot.link.Token
 		laterToken := hub.replaceCredential(t, "later", 0, "crew-1")
-		replaceDepotToken()
+		depot.replaceOwnToken(t, hub)
 		if isDepotNew {
 			depot.replaceDisk(nil)
 			depot.startProcess()
@@ -48,7 +40,7 @@ func checkDepotTokenOfLaterKey(t *testing.T, isDepotNew, reissuesAfterRestore bo
 			}
 		}
 		if reissuesAfterRestore {
-			replaceDepotToken()
+			depot.replaceOwnToken(t, hub)
 		}
 		hub.requireReply(t, laterToken, "GET /orders", http.StatusOK, "")
 		depot.requireReply(t, laterToken, "GET /orders", http.StatusOK, "")
@@ -66,5 +58,33 @@ func TestRestoredHubAdmitsANewDepotWhoseTokenHasALaterKey(t *testing.T) {
 }
 
 func TestDepotWithANewTokenReturnsTheLaterKeys(t *testing.T) {
+	checkDepotTokenOfLaterKey(t, false, true)
 	checkDepotTokenOfLaterKey(t, true, true)
+}
+
+func TestRestoredHubAtAnotherURLGetsTheLaterKeys(t *testing.T) {
+	runAuthScenario(t, 1, func(t *testing.T, f *authFleet, depot *authServer) {
+		hub := f.hubs[0]
+		hub.takeBackup()
+		for range 2 {
+			hub.requireReply(t, "", "POST /_keys", http.StatusCreated, "")
+		}
+		replacedToken := depot.link.Token
+		depot.replaceOwnToken(t, hub)
+		depot.losePower()
+		depot.link.Upstreams = []string{depot.link.Upstreams[0] + ":443"}
+		hub.restoreBackup()
+		depot.startProcess()
+		time.Sleep(quietTime)
+		hub.requireReply(t, replacedToken, "GET /orders", http.StatusUnauthorized, "was revoked")
+	})
+}
+
+func (s *authServer) replaceOwnToken(t *testing.T, hub *authServer) {
+	grants := auth.Grants{databaseName: {Read: []string{auth.AllChannels}, Write: []string{auth.AllChannels}}}
+	issued, err := hub.process.authenticator.Issue(auth.IssueRequest{Credentials: []auth.Credential{{Name: s.name, Role: auth.RoleDepot, Grants: grants}}, Replace: true})
+	require.NoError(t, err)
+	s.link.Token = issued[0].Token
+	require.NoError(t, s.process.node.SetLink(s.link))
+	time.Sleep(quietTime)
 }

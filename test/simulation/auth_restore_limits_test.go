@@ -28,7 +28,9 @@ func checkLongFormerGrants(t *testing.T, areInBackup, hasDepot bool) {
 			hub.takeBackup()
 		}
 		token := hub.replaceCredential(t, "moved", 0, "crew-1")
-		time.Sleep(quietTime)
+		if hasDepot && !areInBackup {
+			time.Sleep(quietTime) // The depot receives the only copy that survives.
+		}
 		hub.restoreBackup()
 		hub.requireReply(t, token, "GET /orders", http.StatusOK, "")
 		principal, err := hub.process.authenticator.VerifyToken(token)
@@ -41,6 +43,7 @@ func checkLongFormerGrants(t *testing.T, areInBackup, hasDepot bool) {
 }
 
 func TestRestoredHubKeepsLongFormerGrantsOfItsBackup(t *testing.T) {
+	checkLongFormerGrants(t, true, true)
 	checkLongFormerGrants(t, true, false)
 }
 
