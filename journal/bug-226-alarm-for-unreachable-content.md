@@ -25,3 +25,4 @@ So can one in which a depot forwards a document that it may not read, such as 13
 (`TestOfflineEditArrivesAfterItsAttachmentHasExpired`), during the weeks in which a backup could still have it. The change was not kept.
 
 Seed 140000206 with `-unreliable`, at a511353, is reported as the depot's case again: it has its own creation of the id, and the hubs answer its request for the other leaf's photo with "not found".
+Seed 141028648 at b746aff is that case too: a depot that may no longer read the order's channel holds one of its leaves, and the hub has the file but refuses the request.

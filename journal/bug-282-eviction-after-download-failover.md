@@ -12,3 +12,5 @@ it asks the other servers to confirm theirs. One shared set of confirmations wou
 **Test.** `TestManualLinkEvictsAnEarlierDownloadAfterAFailover`, `TestDownloadFromAnEarlierUpstreamIsEvictedOnlyOnItsCurrentReport`. The seed passes with the checker unchanged.
 
 **Cost.** One more request for each earlier upstream while the budget is exceeded. On a full disk, a write may wait 11 s for each that is silent.
+
+Seed 140000267 with `-unreliable` fails in the same way at a511353, and passes there with only this fix applied.

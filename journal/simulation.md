@@ -427,3 +427,10 @@ tombstone counts as unrouted only if the node had shown no routed revision. A br
 | 125008291, 124006096 | The depot deleted one of two live leaves, which resolves a conflict and opens no delete conflict | The check applies if the depot's tombstone left no live leaf |
 | 123002880 | A tablet kept a hidden order whose photo had been lost with a hub's disk, so that no hub held it whole | A node need not drop a document whose content the hub reports as missing |
 | 130005357 | The callback of a cancelled session was still in a preemption of 16 ms, which the simulation had injected, when the run ended | The run waits for the longest preemption before it looks for leaked goroutines |
+
+Two errors of the checker remain, both seen at a511353.
+
+| Seed | What the product did | What the checker omits |
+|---|---|---|
+| 141008151 | A tablet kept a file above its budget. A visible order shared it with a hidden one, whose content the hubs reported as missing | `checkOnDemandProgress` exempts the files of such an order only if it is visible |
+| 140000011 with `-unreliable` | A tablet moved to a hub that was still in its first catch-up, and rightly refused sessions. The hub had staged 1.29 of a body's 1.8 MB, and still advanced | `checkBacklogs` starts `progressTimeout` without waiting for that hub to be ready |
