@@ -11,7 +11,7 @@ had extended then lost it without an export of its own, and its sync reported su
 The document is listed under `set_aside`, and a discard on the tablet ends it. `TestEarlierAuthorFollowsADiscard` is expected to fail.
 
 **A move to a channel that the depot lacks.** The tester of the fix of bug 255 found that a tablet which had only downloaded such a move no longer followed its discard.
-It could not tell the move from an edit that the depot only forwards. The removal now has a flag if the depot holds the document in one of the tablet's channels, and the tablet then follows.
-Test: `TestReaderFollowsTheDiscardOfAMoveIfTheDepotReturnsTheOrder`. A tablet that has only the new channel still keeps the state, since it would otherwise lose an order that a hub may have accepted.
+It could not tell the move from an edit that the depot only forwards.
 
-**Cost.** One bit, which earlier releases ignore. If a hub has accepted the move while the depot is cut off, the tablet shows the depot's older revision until it syncs with a hub, as it did in 0.3.0.
+**Second attempt, undone.** In 153d3be the removal had a flag if the depot held the document in one of the tablet's channels, and the tablet then followed. Its tester showed that a tablet
+thereby reverted a move that a hub had accepted. That wrong answer is worse than this reported stall: `TestReaderKeepsAnAcceptedMoveThatItsDepotHasDiscarded`.

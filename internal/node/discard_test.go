@@ -268,8 +268,8 @@ func checkForwardersDiscard(t *testing.T, isReassigned bool) {
 }
 
 // The order moves to a channel that the depot lacks. The depot is offline after its discard, so it never learns that the hub accepts the move.
-func TestReaderFollowsTheDiscardOfAMoveIfTheDepotReturnsTheOrder(t *testing.T) {
-	for channels, expectedGeneration := range map[string]uint64{"crew next": 1, "log next": 2} {
+func TestReaderKeepsAnAcceptedMoveThatItsDepotHasDiscarded(t *testing.T) {
+	for _, channels := range []string{"crew next", "log next"} {
 		t.Run(channels, func(t *testing.T) {
 			runFleetTest(t, func(t *testing.T, f *fleet) {
 				hub := f.add("hub", node.RoleHub, node.Link{})
@@ -293,7 +293,7 @@ func TestReaderFollowsTheDiscardOfAMoveIfTheDepotReturnsTheOrder(t *testing.T) {
 
 				reader.setLink(channels, "depot")
 				reader.requireIncompleteSync()
-				reader.requireGenerations("order", expectedGeneration)
+				reader.requireGenerations("order", 2)
 				reader.setLink(channels, "hub")
 				reader.sync()
 				reader.requireGenerations("order", 2)

@@ -36,8 +36,6 @@ type Document struct {
 	Confirmed, Replicated bool
 	// Discarded tells that VersionVector covers states that the sender has discarded, and that the requester has one of their edits.
 	Discarded bool
-	// HasReplacement is that of store.Removal.
-	HasReplacement bool
 	// RequestsFingerprints is that of store.Removal.
 	RequestsFingerprints bool
 	// Sequence is that of the change which the removal reports, or 0. It shares an integer with the flags, whose unknown bits every version ignores.
@@ -65,7 +63,7 @@ func (m *Documents) transcode(c *codec) {
 		case KindRemoval:
 			transcodeWith(c, &document.VersionVector, revtree.AppendVersionVector, revtree.DecodeVersionVector)
 			c.transcodeChannels(&document.Channels)
-			bits := c.transcodeBits(document.Sequence<<removalSequenceShift, &document.Confirmed, &document.Replicated, &document.Discarded, &document.RequestsFingerprints, &document.HasReplacement)
+			bits := c.transcodeBits(document.Sequence<<removalSequenceShift, &document.Confirmed, &document.Replicated, &document.Discarded, &document.RequestsFingerprints)
 			if c.decoding {
 				document.Sequence = bits >> removalSequenceShift
 			}

@@ -49,8 +49,8 @@ func (s *session) decodeRemoval(document *protocol.Document) *store.Removal {
 	isComplete := !progress.LacksSubscribedChannel
 	return &store.Removal{
 		VersionVector: document.VersionVector, Channels: document.Channels, IsDiscarded: document.Discarded, MissingChannels: progress.MissingChannels,
-		RequestsFingerprints: document.RequestsFingerprints, HasReplacement: document.HasReplacement,
-		Confirmed: document.Confirmed && isComplete, IsSingleCopy: !document.Replicated, IsComplete: isComplete,
+		RequestsFingerprints: document.RequestsFingerprints,
+		Confirmed:            document.Confirmed && isComplete, IsSingleCopy: !document.Replicated, IsComplete: isComplete,
 	}
 }
 

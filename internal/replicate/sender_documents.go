@@ -149,7 +149,7 @@ func (e *documentEncoder) convertTransfer(request *store.TransferRequest, transf
 	case len(transfer.Data) > maxTransferBytes:
 		return protocol.Document{}, fmt.Errorf("state of %d bytes exceeds the limit of %d", len(transfer.Data), maxTransferBytes)
 	case transfer.Discarded != nil && e.canReportDiscard():
-		return protocol.Document{Kind: protocol.KindRemoval, VersionVector: transfer.Discarded, Discarded: true, HasReplacement: transfer.Retained && transfer.Data != nil}, nil
+		return protocol.Document{Kind: protocol.KindRemoval, VersionVector: transfer.Discarded, Discarded: true}, nil
 	case transfer.Removal != nil && !e.hasChannelFilter():
 		return e.encodeRemoval(request.ID, transfer), nil
 	// A client without a checkpoint offers many states that are merely old.

@@ -47,7 +47,7 @@ func (t *transaction) discardState(c *change) {
 func (t *transaction) applyDiscard(c *change, removal *Removal, result *MergeResult) error {
 	if c.state.LeafCount() > 0 {
 		subscription := *t.database.subscription.Load()
-		isHeldUpstream := removal.HasReplacement || slices.ContainsFunc(c.state.CurrentChannels(), func(channel string) bool {
+		isHeldUpstream := slices.ContainsFunc(c.state.CurrentChannels(), func(channel string) bool {
 			return subscription.Contains([]byte(channel)) && !slices.Contains(removal.MissingChannels, channel)
 		})
 		if !c.isPulledOnly() || !isHeldUpstream || !removal.VersionVector.Proves(c.id, c.state.VersionVector()) {

@@ -254,8 +254,6 @@ type Removal struct {
 	RequestsFingerprints bool
 	// IsDiscarded tells that VersionVector is a Transfer.Discarded. The fields above then have no meaning.
 	IsDiscarded bool
-	// HasReplacement adds that the sender follows the document at its own upstream, and has a state of it for the receiver.
-	HasReplacement bool
 	// MissingChannels are the subscribed channels that the sender does not hold.
 	MissingChannels []string
 }
