@@ -224,6 +224,7 @@ func TestOpenScenarios(t *testing.T) {
 	}{
 		{"old_deletion_after_edit", 144, "expect hub a delete-conflict: actual [a]"},
 		{"second_creation_refills_hub", 271, "expect empty-hub a conflict: actual [b conflict]"},
+		{"second_creation_overrules_move", 320, "expect hub a conflict: actual [a,c conflict]"},
 		{"old_depot_pruned_branch", 52, "expect hub a,b conflict: actual [a conflict]"},
 		{"restatement_without_rank", 61, "expect hub d conflict: actual [b conflict]"},
 		{"old_server_joined_conflict", 63, "expect hub b conflict: actual [a,b conflict]"},
