@@ -64,6 +64,8 @@ type fleet struct {
 	dialError atomic.Pointer[error]
 	// replacedConnect, if set, takes the place of connect and of the options above.
 	replacedConnect transport.ConnectFunc
+	// fingerprintBytes is store.Options.FingerprintBytes of each member that starts.
+	fingerprintBytes int64
 }
 
 type member struct {
@@ -216,7 +218,7 @@ func (f *fleet) addTablet(name, channel string, upstreams ...string) *member {
 func (m *member) start(links ...node.Link) {
 	m.fleet.t.Helper()
 	n, err := node.Open(node.Options{
-		Store: store.Options{Directory: "data", FS: delaySyncs(m.disk, m.syncDelay), Objects: m.objects}, Name: m.name, Role: m.role, Links: links,
+		Store: store.Options{Directory: "data", FS: delaySyncs(m.disk, m.syncDelay), Objects: m.objects, FingerprintBytes: m.fleet.fingerprintBytes}, Name: m.name, Role: m.role, Links: links,
 		Transport: &http.Transport{DialTLSContext: m.fleet.dialAttachmentServer, DisableKeepAlives: true},
 		Connect:   m.fleet.connect, Tuning: m.fleet.tuning, AttestationKeys: m.fleet.attestationKeys[m.name],
 	})
