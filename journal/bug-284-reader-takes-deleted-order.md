@@ -26,3 +26,6 @@ and through a depot also if it has over 16 read-only channels. The depot keeps t
 
 **Left.** A depot of 0.3.0 records nothing, and no depot does for the transfer of a Coppice tablet, where that would change every state that such a tablet creates.
 `TestReadersTabletAddsNoBranchThroughADepot` is expected to fail.
+
+**Regression that stays.** The depot marks the document, not the revision. After a reader has pushed even an unedited copy, the hub also refuses a holder's edit from that depot, as 0.3.0 did.
+The depot keeps and lists the edit, and the holder's direct sync with a hub stores it. A reader's write access was worse.
