@@ -17,3 +17,5 @@ Counting the handover itself as unseen was rejected, because every reader has th
 
 **Left.** The handover can reach the hub through another depot first. That depot cannot tell a new document from one that it lacks, so its record would
 open the whole path of a known document to adoption. `TestHubAcceptsACreationAfterItsStockHandoverAtAnotherDepot` is expected to fail.
+
+**Also left.** A creator that reads the new crew's channel is probably not recorded, so the hubs refuse its taking the order back through a depot. No fix was tried.
