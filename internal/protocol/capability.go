@@ -51,6 +51,8 @@ const (
 	CapabilityFingerprints
 	// CapabilityUnrecoveredHashes adds Hello.UnrecoveredHashes.
 	CapabilityUnrecoveredHashes
+	// CapabilityVersion5 announces everything that version 0.5.0 adds.
+	CapabilityVersion5
 	capabilityLimit
 )
 
