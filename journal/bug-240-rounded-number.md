@@ -12,4 +12,14 @@ The tester of the fix showed that this child is an edit which nobody made: it re
 | Only a hub writes the child | It still revives an order that a device or the other hub has deleted meanwhile |
 | Replace the body in place | Deltas, indexes and entity tags assume one body for a revision |
 
-**Open.** `TestExactNumberReplacesTheCopyThatAStockPeerHasRounded` is expected to fail.
+**Fix.** The body is replaced in place after all. The three objections were checked:
+
+- Deltas carry a check of the resulting body, so a receiver with the other body requests the leaf whole.
+- Index entries are computed from the previous and the next body, not from the revision id.
+- A leaf with several dots no longer answers 304. A body is replaced only in a merge that changes its leaf's dots, which also puts it in the feed and makes each holder compare.
+
+The body that hashes to the id wins. That alone leaves a revision from CouchDB rounded, since its id cannot be verified, so an unrounded body ranks second.
+
+**Tests.** `TestExactNumberReplacesTheCopyThatAStockPeerHasRounded`, `TestExactNumberReplacesTheRoundedOneOnEveryNode`.
+
+**Left.** Nodes that merged both versions under 0.4.0 have equal dots, and compare them no more.

@@ -69,6 +69,13 @@ func ComputeContentHash(leaf *revtree.Leaf) [16]byte {
 	return computeRevisionHash(leaf.ID, leaf.Deleted, body, leaf.Attachments)
 }
 
+// HasUnroundedNumber reports whether a conversion to float64 and back changes the text of a number in body.
+func HasUnroundedNumber(body []byte) bool {
+	exact, rounded := jsontext.Value(bytes.Clone(body)), jsontext.Value(bytes.Clone(body))
+	return exact.Canonicalize(jsontext.CanonicalizeRawInts(false), jsontext.CanonicalizeRawFloats(false)) == nil &&
+		rounded.Canonicalize() == nil && !bytes.Equal(exact, rounded)
+}
+
 func appendLengthPrefixed(dst []byte, text string) []byte {
 	return append(binary.AppendUvarint(dst, uint64(len(text))), text...)
 }

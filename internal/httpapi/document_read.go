@@ -77,7 +77,8 @@ func (h *documentReader) getDocument() error {
 		}
 		if isCacheable {
 			tag := h.setRevisionTag(leaf.ID)
-			if isUnmodified = tag != "" && strings.Contains(h.request.Header.Get("If-None-Match"), tag); isUnmodified {
+			// A leaf with several dots may have had its rounded numbers replaced by the exact ones.
+			if isUnmodified = tag != "" && len(leaf.Dots) <= 1 && strings.Contains(h.request.Header.Get("If-None-Match"), tag); isUnmodified {
 				return nil
 			}
 		}

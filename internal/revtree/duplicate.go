@@ -109,9 +109,25 @@ func (m *merger) compareContents(local, incoming *branch) error {
 		return err
 	}
 	if received := &m.duplicates[start+1].child; received.Body == nil || received.ID == m.duplicates[start].child.ID {
+		m.selectExactBody(local, incoming, m.duplicates[start].child, *received)
 		m.duplicates = m.duplicates[:start]
 	}
 	return nil
+}
+
+// selectExactBody records the body of received if it outranks the equivalent one of held, whose numbers a stock peer may have rounded.
+func (m *merger) selectExactBody(local, incoming *branch, held, received Leaf) {
+	if m.options.RankBody == nil || received.Body == nil || bytes.Equal(held.Body, received.Body) {
+		return
+	}
+	held.ID, received.ID = local.ID, local.ID
+	parent := cmp.Or(local.getPath().getParent(), incoming.getPath().getParent())
+	if m.options.RankBody(&received, parent) > m.options.RankBody(&held, parent) {
+		if m.exactBodies == nil {
+			m.exactBodies = make(map[RevisionID][]byte)
+		}
+		m.exactBodies[local.ID] = received.Body
+	}
 }
 
 // splitDuplicates runs after applyChanges.

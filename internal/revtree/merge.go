@@ -71,6 +71,8 @@ type merger struct {
 	decided    []*branch // the local branches whose outcome is not outcomeUndecided
 	duplicates []duplicate
 	result     Result
+	// exactBodies has the received bodies that replace those of shared leaves; see Options.RankBody.
+	exactBodies map[RevisionID][]byte
 	// joinableBytes is what remains of maxJoinedPathBytes.
 	joinableBytes int
 	// changedTombstones are the local tombstones that were added or got a longer path.
@@ -356,6 +358,9 @@ func (m *merger) mergeShared(local, incoming *branch) {
 			// The dot that an inflated counter displaces may be all that told two contents apart.
 			if m.options.VerifyID != nil && !m.verifier.provesAll(m.state.versionVector, local.Dots) {
 				dots = m.addOwnDot(dots)
+			}
+			if body, found := m.exactBodies[local.ID]; found {
+				local.Body = body
 			}
 			m.state.setDots(local, dots)
 		}

@@ -12,6 +12,18 @@ func verifyRevisionID(leaf *revtree.Leaf, parent revtree.RevisionID) bool {
 	return leaf.ID == document.ComputeRevisionID(parent, leaf.Deleted, leaf.Body, leaf.Attachments)
 }
 
+// rankBody implements revtree.Options.RankBody. The id of a revision from CouchDB cannot be verified, but its numbers are exact.
+func rankBody(leaf *revtree.Leaf, parent revtree.RevisionID) int {
+	switch {
+	case verifyRevisionID(leaf, parent):
+		return 2
+	case document.HasUnroundedNumber(leaf.Body):
+		return 1
+	default:
+		return 0
+	}
+}
+
 // loadHeldContent sets the body of a copy of a leaf of c, and returns its content hash.
 func (t *transaction) loadHeldContent(c *change, leaf *revtree.Leaf) (contentHash [16]byte, err error) {
 	if leaf.Body, err = t.reader.loadBody(c.id, leaf); err != nil {

@@ -97,7 +97,7 @@ func (t *transaction) finishPayload(c *change, isStored bool) {
 func (t *transaction) buildOptions(c *change, admit func(added []*revtree.Leaf, newChannels []string) error) revtree.Options {
 	d := t.database
 	options := revtree.Options{
-		DocumentID: c.id, Writer: d.writers.getWriter(c.id), RevsLimit: d.RevsLimit(), Admit: admit,
+		DocumentID: c.id, Writer: d.writers.getWriter(c.id), RevsLimit: d.RevsLimit(), Admit: admit, RankBody: rankBody,
 		ReplaceWriter: func() revtree.WriterID {
 			d.writers.replaceWriter()
 			return d.writers.getWriter(c.id)

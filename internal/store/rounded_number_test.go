@@ -4,12 +4,10 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/revtree"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
 func TestExactNumberReplacesTheCopyThatAStockPeerHasRounded(t *testing.T) {
-	knownbug.ExpectFailure(t, 240, `body = {"serial":1767945600123456800}`)
 	const exactBody, roundedBody = `{"serial":1767945600123456789}`, `{"serial":1767945600123456800}`
 	for firstIndex := range 2 {
 		exact, rounded, tablet := newFixture(t), newFixture(t), newFixture(t)

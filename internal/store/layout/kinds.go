@@ -15,6 +15,8 @@ const (
 const (
 	KindBlob            = 'A' // section, suffix -> see the sections of the blob index
 	KindFingerprints    = 'F' // id, block, page path -> checksum, sequence of the last addition, fingerprints
+	KindAncestryGaps    = 'G' // id -> checksum, the ancestors that neither paths nor fingerprints list, retention marks
+	KindOwnEdits        = 'O' // id -> checksum, sequence of the last local write, its writers' counters; only on a tablet
 	KindIndexEntry      = 'Q' // index id, position -> length of the id, channels
 	KindStagedItem      = 'T' // id, namespace, group, name -> time, length of the content under KindStaged
 	KindWide            = 'W' // id, part, suffix -> checksummed value
@@ -45,6 +47,7 @@ type KindProperties struct {
 
 // databaseKinds has a row for every kind, so two kinds with the same byte do not compile.
 var databaseKinds = [256]KindProperties{
+	KindAncestryGaps:    {IsDerived: true},
 	KindAttached:        {IsDerived: true, IsCounted: true},
 	KindCurrentChannels: {},
 	KindBlob:            {IsDerived: true},
@@ -57,6 +60,7 @@ var databaseKinds = [256]KindProperties{
 	KindIndexState:      {IsDerived: true},
 	KindLocal:           {},
 	KindMetadata:        {},
+	KindOwnEdits:        {},
 	KindPointer:         {IsDerived: true},
 	KindRefetch:         {},
 	KindRecord:          {IsCounted: true},
