@@ -131,7 +131,7 @@ export function createErrorOutput() {
 }
 
 /**
- * Shows a modal question.
+ * Shows a modal question. Leaving the page cancels it.
  * @param {string} text
  * @param {string[]} answers the last is the default
  * @returns {Promise<number | undefined>} the index of the answer, or undefined if the question is cancelled
@@ -151,6 +151,7 @@ export function askQuestion(text, answers) {
       },
     }, createElement("form", { method: "dialog", class: "resolution" }, createElement("p", {}, text),
       createElement("footer", {}, createElement("button", { value: "" }, "Cancel"), ...buttons)));
+    addEventListener("hashchange", () => dialog.close(""), { once: true });
     document.body.append(dialog);
     dialog.showModal();
   });

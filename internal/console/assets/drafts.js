@@ -9,7 +9,7 @@
  * @property {boolean} isEdited whether body has been typed in
  * @property {boolean} keepsAllAttachments
  * @property {Snapshot} [reviewed] the state of the document that the operator has opened or accepted
- * @property {[string, string | undefined][]} [digests] the attachments of revision, by name
+ * @property {string} baseBody the body of revision
  */
 
 // Behind a proxy, several nodes can share an origin.

@@ -51,24 +51,32 @@ function joinMembers(members) {
 }
 
 /**
- * @param {string} member an element of splitMembers
- * @returns {string}
+ * @param {string} text a valid JSON object
+ * @returns {Map<string, string>} the text of each member's value, by name
  */
-function parseMemberName(member) {
-  return JSON.parse(member.matchAll(tokenPattern).next().value?.[0] ?? "");
+export function parseMembers(text) {
+  return new Map(splitMembers(text).map((member) => {
+    const name = member.matchAll(tokenPattern).next().value?.[0] ?? "";
+    return [JSON.parse(name), member.slice(name.length + ": ".length)];
+  }));
+}
+
+/**
+ * @param {Map<string, string>} members as parseMembers returns them
+ * @returns {string} the object, indented
+ */
+export function formatObject(members) {
+  return indentJSON(`{${[...members].map(([name, value]) => `${JSON.stringify(name)}:${value}`).join()}}`);
 }
 
 /**
  * @param {string} text a valid JSON object
  * @param {string} name
- * @param {unknown} value undefined removes the member
+ * @param {unknown} value
  * @returns {string} the object, indented
  */
 export function replaceMember(text, name, value) {
-  const members = splitMembers(text);
-  const index = members.findIndex((member) => parseMemberName(member) === name);
-  members.splice(index < 0 ? members.length : index, 1, ...splitMembers(JSON.stringify({ [name]: value })));
-  return joinMembers(members);
+  return formatObject(parseMembers(text).set(name, JSON.stringify(value)));
 }
 
 /**

@@ -5,7 +5,8 @@ import { createDiff } from "./diff.js";
 import { createActionListener, createBadge, createCard, createElement, createErrorOutput } from "./dom.js";
 import { loadDraft, saveDraft } from "./drafts.js";
 import { abbreviateRevision, formatCount } from "./format.js";
-import { listAttachments, replaceMember, validateBody } from "./json.js";
+import { listAttachments, validateBody } from "./json.js";
+import { findRebaseTarget, mergeValues } from "./rebase.js";
 import { createChangesCard, isSameSnapshot, pinSnapshot, takeSnapshot, unpinSnapshot } from "./review.js";
 import { openLink } from "./route.js";
 import { resolveConflict } from "./submit.js";
@@ -47,10 +48,20 @@ export function createResolutionEditor(database, id, tree) {
   const discardDraft = () => {
     if (!draft?.isEdited || confirm("Discard the text that you have typed?")) replaceDraft(undefined);
   };
+  const rebaseDraft = async () => {
+    if (!draft || current.liveRevisions.length === 0 || current.liveRevisions.includes(draft.revision)) return;
+    const { revision, isDescendant, isNew } = findRebaseTarget(tree, current.liveRevisions, draft);
+    // An unedited body without a known successor would only overwrite newer edits.
+    if (!isDescendant && !draft.isEdited) return replaceDraft(undefined);
+    const arrived = (await fetchVersion(database, id, revision)).body;
+    if (!draft || !card.isConnected) return;
+    const typed = validateBody(draft.body);
+    updateDraft({ revision, baseBody: arrived, body: isNew ? await mergeValues({ base: draft.baseBody, typed, arrived }, isDescendant) : typed });
+  };
   const acceptChanges = async () => {
-    const rebased = draft && await rebaseDraft(database, id, tree, draft);
-    if (rebased) updateDraft({ ...rebased, reviewed: current });
-    else replaceDraft(undefined);
+    await rebaseDraft();
+    if (!card.isConnected) return; // The operator has left the page.
+    updateDraft({ reviewed: current });
     unpinSnapshot();
     pinSnapshot(database, id, current);
     openLink();
@@ -85,51 +96,12 @@ export function createResolutionEditor(database, id, tree) {
     changes,
     chooseVersion({ revision, body }) {
       if (draft?.isEdited && !confirm("Replace the text that you have typed with this version?")) return;
-      replaceDraft({ revision, body, isEdited: false, keepsAllAttachments: draft?.keepsAllAttachments ?? true, reviewed: pinned, digests: listDigests(body) });
+      replaceDraft({ revision, body, isEdited: false, keepsAllAttachments: draft?.keepsAllAttachments ?? true, reviewed: pinned, baseBody: body });
       editor.focus();
       editor.setSelectionRange(0, 0);
       editor.scrollTop = 0;
     },
   };
-}
-
-/**
- * @param {string} body
- * @returns {Draft["digests"]}
- */
-function listDigests(body) {
-  return listAttachments(body).map(([name, { digest }]) => [name, digest]);
-}
-
-/**
- * Moves a draft whose leaf is gone to the leaf that has replaced it, or else to the winner. It takes over that
- * leaf's attachments, except for those that the operator has added, changed or removed.
- * @param {string} database
- * @param {string} id
- * @param {Tree} tree
- * @param {Draft} draft
- * @returns {Promise<Partial<Draft> | undefined>} undefined for an unedited draft without a known successor, whose body would overwrite newer edits
- */
-async function rebaseDraft(database, id, tree, draft) {
-  const { liveRevisions } = takeSnapshot(tree);
-  if (liveRevisions.length === 0 || liveRevisions.includes(draft.revision)) return {};
-  const parents = new Map(tree.revisions.map(({ rev, parent }) => [rev, parent]));
-  const descendant = liveRevisions.find((leaf) => {
-    let ancestor = parents.get(leaf);
-    while (ancestor && ancestor !== draft.revision) ancestor = parents.get(ancestor);
-    return ancestor;
-  });
-  if (!descendant && !draft.isEdited) return undefined;
-  const { revision, body } = await fetchVersion(database, id, descendant ?? liveRevisions[0]);
-  const digests = listDigests(body);
-  if (!draft.isEdited) return { revision, body, digests };
-  const [original, typed] = [new Map(draft.digests), new Map(listAttachments(validateBody(draft.body)))];
-  const isOriginal = (/** @type {string} */ name, /** @type {string | undefined} */ digest) => original.has(name) && original.get(name) === digest;
-  const attachments = [
-    ...listAttachments(body).filter(([name, { digest }]) => typed.has(name) || !isOriginal(name, digest)),
-    ...[...typed].filter(([name, { digest }]) => !isOriginal(name, digest)),
-  ];
-  return { revision, digests, body: replaceMember(draft.body, "_attachments", attachments.length ? Object.fromEntries(attachments) : undefined) };
 }
 
 /**

@@ -247,3 +247,76 @@ test("an unedited draft does not overwrite the successor of a pruned leaf", asyn
   await waitForText("Compare");
   assert.equal(await getEditor().isVisible(), false);
 });
+
+async function editChosenVersion(id, editBody) {
+  await openPage("document", { id, revision: "2-a" });
+  await clickButton("Use this version");
+  const body = JSON.parse(await getEditor().inputValue());
+  editBody(body);
+  await getEditor().fill(JSON.stringify(body));
+}
+
+async function resolveAndRead(id) {
+  await page.getByRole("button", { name: "Accept changes" }).waitFor({ state: "detached" });
+  await clickButton("Resolve");
+  await waitForText("no conflict");
+  return callServer("GET", `/orders/${id}`);
+}
+
+test("a typed merge takes over the members that the operator did not change, and asks about the others", async () => {
+  await writeRevision("rebased", ["a"], { meter: 0, removed: 1, due: "may", notes: [], site: { city: "Ely", gate: 1 } });
+  await writeRevision("rebased", ["b"]);
+  await editChosenVersion("rebased", (body) => Object.assign(body, { due: "june", notes: ["typed"], site: { city: "Ely", gate: 2 } }));
+  await writeRevision("rebased", ["a2", "a"], { meter: 4711, due: "july", notes: ["arrived"], site: { city: "York", gate: 1 } });
+  await expectRefusal("rebased", "Resolve");
+  await page.reload();
+  const typed = await getEditor().inputValue();
+  await clickButton("Accept changes");
+  await clickButton("Cancel");
+  await waitForText("The changes were not accepted");
+  assert.equal(await getEditor().inputValue(), typed);
+  await expectRefusal("rebased", "Resolve");
+
+  await clickButton("Accept changes");
+  await waitForText('due is "june" in your text, and "july" in the new edit');
+  await clickButton("Keep my value");
+  await waitForText("The member notes");
+  await clickButton("Take the new value");
+  const { meter, removed, due, notes, site, by } = await resolveAndRead("rebased");
+  assert.deepEqual({ meter, removed, due, notes, site, by },
+    { meter: 4711, removed: undefined, due: "june", notes: ["arrived"], site: { city: "York", gate: 2 }, by: "a2" });
+});
+
+test("a typed merge asks about the changes of a leaf whose ancestry is pruned", async () => {
+  await writeLeaves("unrelated", ["a", "b"]);
+  await editChosenVersion("unrelated", (body) => Object.assign(body, { due: "june" }));
+  await writeRevision("unrelated", [...Array.from({ length: 1001 }, (_, index) => `n${1001 - index}`), "a"]);
+  await page.reload();
+  await clickButton("Accept changes");
+  await clickButton("Take the new value");
+  const { by, due } = await resolveAndRead("unrelated");
+  assert.deepEqual([by, due], ["n1001", "june"]);
+});
+
+test("accepting the deletion of the chosen leaf keeps a photo that the text lists", async () => {
+  for (const hash of ["a", "b"]) await writeRevision("listed-photo", [hash], { _attachments: { "pump.gif": createPhoto("pump") } });
+  await writeRevision("listed-photo", ["c"]);
+  await editChosenVersion("listed-photo", (body) => Object.assign(body, { due: "june" }));
+  await page.getByRole("checkbox").uncheck();
+  await writeRevision("listed-photo", ["a2", "a"], { _deleted: true });
+  await page.reload();
+  await clickButton("Accept changes");
+  const { by, _attachments: attachments } = await resolveAndRead("listed-photo");
+  assert.deepEqual([by, Object.keys(attachments)], ["a", ["pump.gif"]]);
+});
+
+test("leaving the page cancels the question about the holder", async () => {
+  await writeLeaves("abandoned", ["a", "b"]);
+  await typeMerge("abandoned", '{"channels": ["crew-2"]}');
+  const expected = await readTree("abandoned");
+  await clickButton("Resolve");
+  await page.getByRole("dialog").waitFor();
+  await page.goBack();
+  await page.getByRole("dialog").waitFor({ state: "detached" });
+  assert.deepEqual(await readTree("abandoned"), expected);
+});
