@@ -40,14 +40,13 @@ with _revisions is merged as a replicated revision. One without _id gets a gener
 
 Replication discards new content under a revision id that it has superseded. So if a document of
 another tool's export cannot be verified against its _rev, you must pass --edited or --unedited.
-The output of couchbackup and pouchdb-dump needs neither, unless a _rev proves an edit.
 
 A file is validated first, so invalid input changes nothing. A stream is written up to invalid
 input; without --unedited, it is first copied to the temporary directory.
 Documents that the server refuses are reported, and the others are written.`,
 		Example: `  coppice import orders orders.jsonl
   coppice import orders all-docs.json --unedited
-  couchbackup --db orders --attachments | coppice import orders
+  couchbackup --db orders --attachments | coppice import orders --unedited
   coppice export orders --history --config old.toml | coppice import orders --config new.toml`,
 		Args: validateDatabaseArguments(1, 2),
 	}, func(ctx context.Context, c *client.Client, arguments []string) error {
@@ -75,7 +74,6 @@ Documents that the server refuses are reported, and the others are written.`,
 		if err := errors.Join(err, writer.finish(ctx)); err != nil {
 			return fmt.Errorf("%w; %d documents were imported", err, writer.result.Imported)
 		}
-		writer.reportUnverified()
 		result := writer.result
 		result.Omitted, result.Superseded = summary.OmittedCount, summary.SupersededCount
 		err = g.printResult(g.command, result, result.printText)

@@ -38,8 +38,8 @@ func (w *importWriter) prepareInput(ctx context.Context, input io.Reader, summar
 }
 
 // visitValidRecords visits the records of export that have a revision, up to invalid input.
-func visitValidRecords(ctx context.Context, export *io.SectionReader, summary *dump.Summary, visit func(dump.Record) error) error {
-	err := readImport(ctx, dump.ReadLatest, io.NewSectionReader(export, 0, export.Size()), summary, func(record dump.Record) error {
+func visitValidRecords(ctx context.Context, export *io.SectionReader, visit func(dump.Record) error) error {
+	err := readImport(ctx, dump.ReadLatest, io.NewSectionReader(export, 0, export.Size()), new(dump.Summary), func(record dump.Record) error {
 		if record.Revision.IsZero() {
 			return nil
 		}
@@ -64,27 +64,18 @@ type plannedLine struct {
 // need in order to outrank the new revisions of edited lines.
 func (w *importWriter) planRevisions(ctx context.Context, export *io.SectionReader, isReplicated bool) (map[revisionKey]uint64, error) {
 	// Hashes stand for the ids, to bound the memory. A collision only causes a needless inspection.
-	seed, summary := maphash.MakeSeed(), dump.Summary{}
+	seed := maphash.MakeSeed()
 	isRepeated, isSuspect := map[uint64]bool{}, map[uint64]bool{}
-	isTakenAsUnedited := func() bool { return w.isUnedited || summary.IsBackup && !w.mayBeEdited }
-	var detector dump.EditDetector
-	err := visitValidRecords(ctx, export, &summary, func(record dump.Record) error {
+	err := visitValidRecords(ctx, export, func(record dump.Record) error {
 		hash := maphash.String(seed, record.ID)
 		_, isSeen := isRepeated[hash]
 		isRepeated[hash] = isSeen
 		verdict := dump.VerifyContent(record)
-		if isTakenAsUnedited() && !w.isUnedited {
-			detector.AddRecord(record, verdict)
-		}
-		if verdict == dump.Edited || verdict == dump.Unverified && !isTakenAsUnedited() {
+		if verdict == dump.Edited || verdict == dump.Unverified && !w.isUnedited {
 			isSuspect[hash] = true
 		}
 		return nil
 	})
-	if id, line, isFound := detector.FindEdit(); isFound {
-		return nil, newExitError(exitUsage, "line %d: document %.200q was edited without a new revision, because its _rev is the hash of another content. "+
-			"If the file was changed after the backup, pass --edited, which gives a new revision to each document that cannot be verified. Otherwise pass --unedited", line, id)
-	}
 	minGenerations := map[revisionKey]uint64{}
 	if err != nil || len(isSuspect) == 0 {
 		return minGenerations, err
@@ -93,7 +84,7 @@ func (w *importWriter) planRevisions(ctx context.Context, export *io.SectionRead
 	linesByID, unverifiedCount, firstUnverified := map[string][]plannedLine{}, 0, ""
 	dryRun := &importWriter{client: w.client, database: w.database, mayBeEdited: w.mayBeEdited, minGenerations: minGenerations}
 	dryRun.inspectEntry = func(entry *importEntry) {
-		if entry.verdict == dump.Unverified && !isTakenAsUnedited() {
+		if entry.verdict == dump.Unverified && !w.isUnedited {
 			unverifiedCount++
 			firstUnverified = cmp.Or(firstUnverified, fmt.Sprintf("%.200q in line %d", entry.ID, entry.Line))
 		}
@@ -103,7 +94,7 @@ func (w *importWriter) planRevisions(ctx context.Context, export *io.SectionRead
 			linesByID[entry.ID] = append(linesByID[entry.ID], plannedLine{entry.Line, parsed.Deleted, entry.exportedRevision, entry.Revision, ancestors})
 		}
 	}
-	err = visitValidRecords(ctx, export, new(dump.Summary), func(record dump.Record) error {
+	err = visitValidRecords(ctx, export, func(record dump.Record) error {
 		if !isSuspect[maphash.String(seed, record.ID)] {
 			dryRun.previous = revisionKey{}
 			return nil

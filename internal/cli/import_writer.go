@@ -36,8 +36,6 @@ type importWriter struct {
 	inFlight []*importBatch // oldest first
 	result   importResult
 	exitCode int // of the first refusal
-	// unverifiedCount counts the imported documents with the verdict dump.Unverified.
-	unverifiedCount int
 }
 
 // add queues record. With isReplicated, its _rev is stored even if it has no _revisions.
@@ -115,11 +113,8 @@ func (w *importWriter) collectOldestBatch() error {
 			continue
 		}
 		w.result.Imported++
-		switch entry.verdict {
-		case dump.Edited:
+		if entry.verdict == dump.Edited {
 			w.result.Edited++
-		case dump.Unverified:
-			w.unverifiedCount++
 		}
 		if entry.isUnchanged {
 			w.result.Unchanged++
@@ -131,13 +126,6 @@ func (w *importWriter) collectOldestBatch() error {
 		}
 	}
 	return nil
-}
-
-func (w *importWriter) reportUnverified() {
-	if w.unverifiedCount > 0 && !w.isUnedited {
-		fmt.Fprintf(w.diagnostics, "%d documents cannot be verified against their _rev. If you have edited them, a later revision "+
-			"will discard the edits; to keep those, import the file with --edited into a new database.\n", w.unverifiedCount)
-	}
 }
 
 func (w *importWriter) reportRefusal(entry *importEntry) {

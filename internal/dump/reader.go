@@ -49,8 +49,6 @@ type Summary struct {
 	SupersededCount int
 	// IsReplicated tells that a wrapper has "new_edits":false.
 	IsReplicated bool
-	// IsBackup tells that the export has the header of couchbackup or pouchdb-dump.
-	IsBackup bool
 }
 
 // Error reports invalid input.
@@ -163,10 +161,13 @@ func (r *reader) readArray(visit func(element) error) error {
 // readObject reads a top-level object. Its last member may decide whether it is a document or a
 // wrapper, so it is buffered, except for a list that is too large for a document.
 func (r *reader) readObject() error {
+	isFirst := r.decoder.InputOffset() == 0
 	if name := peekFirstName(r.decoder.UnreadBuffer()); name != nil && !slices.Contains(streamedWrapperMembers, string(name)) {
 		e, err := r.readElement()
 		if err != nil {
 			return err
+		} else if isFirst {
+			return r.unwrapFirstObject(object{element: e})
 		}
 		return r.unwrapElement(e, "")
 	}
@@ -206,7 +207,11 @@ func (r *reader) readObject() error {
 		return err
 	}
 	r.source.byteCount = 0
-	return r.unwrapObject(object{element: element{line, append(text, '}')}, lists: lists, mustBeWrapper: wasStreamed})
+	o := object{element: element{line, append(text, '}')}, lists: lists, mustBeWrapper: wasStreamed}
+	if isFirst {
+		return r.unwrapFirstObject(o)
+	}
+	return r.unwrapObject(o)
 }
 
 // readList reads the array member name of an object, which ends with that member in head. It returns the

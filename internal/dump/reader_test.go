@@ -63,9 +63,9 @@ func TestFormats(t *testing.T) {
 		"_bulk_get": {`{"results":[{"id":"a","docs":[{"ok":A},{"ok":B}]},{"id":"c","docs":[{"error":{"id":"c","rev":"undefined"}}]},{"id":"d","docs":[]}]}`,
 			both, Summary{OmittedCount: 1}},
 		"open_revs":                       {`[{"ok":A},{"missing":"1-w"}]`, "a@1-x", Summary{OmittedCount: 1}},
-		"couchbackup":                     {`{"name":"@cloudant/couchbackup","version":"2.11.12","mode":"full","attachments":true}` + "\n[A]\n[]\n[B]\n", both, Summary{IsBackup: true}},
-		"couchbackup in an array":         {`[{"name":"@cloudant/couchbackup","added":1},[A],[B]]`, both, Summary{IsBackup: true}},
-		"pouchdb-dump":                    {`{"version":"1.2.9","db_type":"http","start_time":"","db_info":{}}{"docs":[A]}{"seq":1}{"docs":[B]}{"seq":"2-g"}`, both, Summary{IsBackup: true}},
+		"couchbackup":                     {`{"name":"@cloudant/couchbackup","version":"2.11.12","mode":"full","attachments":true}` + "\n[A]\n[]\n[B]\n", both, Summary{}},
+		"couchbackup in an array":         {`[{"name":"@cloudant/couchbackup","added":1},[A],[B]]`, both, Summary{}},
+		"pouchdb-dump":                    {`{"version":"1.2.9","db_type":"http","start_time":"","db_info":{}}{"docs":[A]}{"seq":1}{"docs":[B]}{"seq":"2-g"}`, both, Summary{}},
 		"documents that resemble headers": {`{"db_type":"sql","db_info":{},"_id":"a"}{"name":"@cloudant/couchbackup","_id":"b"}`, "a@ b@", Summary{}},
 		"documents that resemble wrappers": {`{"seq":1}{"id":"wo-1","docs":[{"name":"plan.pdf"}]}{"rows":[1],"title":"t"}{"ok":{}}{"key":"k","error":"e"}
 			{"name":"n","version":1,"mode":"m"}{"missing":"valve"}{}`, "@ @ @ @ @ @ @ @", Summary{}},
@@ -78,6 +78,27 @@ func TestFormats(t *testing.T) {
 		}
 		if _, _, err := describeRecords(strings.NewReader(strings.TrimSpace(input)[:len(strings.TrimSpace(input))-1])); !errors.As(err, new(*Error)) {
 			t.Errorf("%s without its last byte: error = %v, expected an *Error", name, err)
+		}
+	}
+}
+
+func TestListOfRecordsWithoutIDsIsNotStoredAsOneDocument(t *testing.T) {
+	const records = `[{"id":"a"},{"id":"b"}]`
+	for _, input := range []string{
+		`{"name":"orders","schemaHash":"5d","docs":` + records + `}`,
+		`{"name":"app","instanceToken":"t","collections":[{"name":"orders","docs":` + records + `}]}`,
+		`{"d":{"results":` + records + `}}` + "\n",
+		`{"results":` + records + `,"count":2}`,
+		strings.Repeat(`{"@odata.context":"orders","value":`+records+`}`, 2),
+		strings.Repeat(`{"meta":{"limit":2},"objects":`+records+`}`, 2),
+	} {
+		if _, _, err := describeRecords(strings.NewReader(input)); err == nil || !strings.Contains(err.Error(), "import its list of records") {
+			t.Errorf("%s: error = %v, expected a refusal", input, err)
+		}
+	}
+	for _, input := range []string{`{"id":"a","items":` + records + `}`, `[{"items":` + records + `}]`, strings.Repeat(`{"items":`+records+`}`, 2)} {
+		if actual, _, err := describeRecords(strings.NewReader(input)); err != nil || !strings.HasPrefix(actual, "@") {
+			t.Errorf("%s: read %q with error %v, expected documents", input, actual, err)
 		}
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"encoding/hex"
 	"slices"
 	"strings"
-	"unicode/utf16"
 
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/revtree"
@@ -45,15 +44,9 @@ func hashAttachments(inputs []document.AttachmentInput) []revtree.Attachment {
 	return attachments
 }
 
-// matchesContent reports whether Coppice, CouchDB or PouchDB computes the revision for this content. A mismatch proves
-// nothing: an id may be random, or cover a gzip encoding, a number format or a member order that the export has lost.
-func (v *revisionVerifier) matchesContent(body []byte, isDeleted bool) bool {
-	return v.provesContent(body, isDeleted) || len(v.attachments) == 0 && slices.ContainsFunc(v.listPouchDBInputs(body, isDeleted), func(input []byte) bool {
-		return v.isHashInput(input) || v.isHashInput(truncateCodeUnits(input))
-	})
-}
-
-// provesContent is matchesContent without PouchDB, whose hash is the same for characters with the same low byte.
+// provesContent reports whether Coppice or CouchDB computes the revision for this content. A mismatch proves nothing:
+// an id may be random, or cover a gzip encoding, a number format or a member order that the export has lost.
+// PouchDB's hash is no proof, because it is the same for characters with the same low byte.
 func (v *revisionVerifier) provesContent(body []byte, isDeleted bool) bool {
 	return document.ComputeRevisionID(v.parent, isDeleted, body, v.sortedAttachments) == v.revision || v.isHashInput(v.encodeCouchDBInput(body, isDeleted))
 }
@@ -77,37 +70,4 @@ func (v *revisionVerifier) encodeCouchDBInput(body []byte, isDeleted bool) []byt
 	}
 	return append([]byte{erlangVersion}, encodeErlangList(encodeErlangBoolean(isDeleted), encodeErlangInteger(int64(v.parent.Generation())),
 		parentHash, encodeErlangJSON(body, 0), encodeErlangList(attachments...))...)
-}
-
-// listPouchDBInputs returns the JSON that an application passes to PouchDB, in the usual orders of its members.
-func (v *revisionVerifier) listPouchDBInputs(body []byte, isDeleted bool) [][]byte {
-	identifiers, content := document.AppendString([]byte(`"_id":`), v.documentID), body[1:len(body)-1]
-	if !v.parent.IsZero() {
-		identifiers = document.AppendRevision(append(identifiers, `,"_rev":`...), v.parent)
-	}
-	if isDeleted {
-		identifiers = append(identifiers, `,"_deleted":true`...)
-	}
-	return [][]byte{joinMembers(identifiers, content), joinMembers(content, identifiers)}
-}
-
-// joinMembers returns the JSON object that has the non-empty lists of encoded members.
-func joinMembers(lists ...[]byte) []byte {
-	text := []byte{'{'}
-	for _, list := range lists {
-		if len(list) > 0 && len(text) > 1 {
-			text = append(text, ',')
-		}
-		text = append(text, list...)
-	}
-	return append(text, '}')
-}
-
-// truncateCodeUnits returns the low byte of each UTF-16 code unit of text, which PouchDB hashes on Node.js.
-func truncateCodeUnits(text []byte) []byte {
-	truncated := make([]byte, 0, len(text))
-	for _, unit := range utf16.Encode([]rune(string(text))) {
-		truncated = append(truncated, byte(unit))
-	}
-	return truncated
 }

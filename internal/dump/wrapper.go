@@ -88,12 +88,16 @@ func init() {
 		{required: "error", matches: func(_ *reader, m members) bool { return decodeMembers(m["error"])["rev"] != nil }, unwrap: (*reader).countOmission},
 		{required: "missing", matches: func(_ *reader, m members) bool { return isRevision(m["missing"]) }, unwrap: (*reader).countOmission},
 		// The header and the checkpoints of pouchdb-dump, and the header and a reformatted resumeMarker of couchbackup.
-		{required: "db_type db_info", optional: "*", unwrap: (*reader).noteBackup},
+		{required: "db_type db_info", optional: "*"},
 		{required: "seq", matches: func(r *reader, _ members) bool { return r.hasReadWrapper }},
-		{required: "name", optional: "*", unwrap: (*reader).noteBackup, matches: func(_ *reader, m members) bool {
+		{required: "name", optional: "*", matches: func(_ *reader, m members) bool {
 			return decodeString(m["name"]) == "@cloudant/couchbackup"
 		}},
 		{required: "marker", matches: func(_ *reader, m members) bool { return decodeString(m["marker"]) == "@cloudant/couchbackup:resume" }},
+		// Exports and pages of RxDB, OData and CommCare, whose records have no _id.
+		{required: "schemaHash docs", optional: "name passwordHash encrypted", unwrap: (*reader).refuseRecordList},
+		{required: "@odata.context value", optional: "@odata.count @odata.nextLink @odata.deltaLink", unwrap: (*reader).refuseRecordList},
+		{required: "meta objects", matches: func(_ *reader, m members) bool { return decodeMembers(m["meta"])["limit"] != nil }, unwrap: (*reader).refuseRecordList},
 		{required: RetentionMember, unwrap: (*reader).unwrapRetention},
 		{required: "error reason", optional: "ref", unwrap: func(_ *reader, o *object) error {
 			return o.newError("the input is a server's error response: %.100s: %.300s", o.members["error"], o.members["reason"])
@@ -216,11 +220,6 @@ func (r *reader) unwrapLists(o *object) error {
 			return err
 		}
 	}
-	return nil
-}
-
-func (r *reader) noteBackup(*object) error {
-	r.summary.IsBackup = true
 	return nil
 }
 

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/test/clustertest"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -73,19 +72,19 @@ func TestEditedImportRefusesToReviveADeletedDocument(t *testing.T) {
 	}
 }
 
-func TestBackupWithAProvenEditIsRefused(t *testing.T) {
+func TestBackupWithAnUnverifiedLineIsRefused(t *testing.T) {
 	t.Parallel()
 	hub := startHub(t)
 	// The hash is that which CouchDB computes for these members.
 	const members = `"_rev":"1-8a13c571b8fea6bf0b79facf569d6e12","status":"open","site":{"city":"Zürich"},"hours":2`
 	path := writeTemporaryFile(t, `{"name":"@cloudant/couchbackup"}`+"\n"+`[{"_id":"a",`+members+`},{"_id":"b",`+members+`,"due":"july"}]`)
-	expectText(t, runOnNode(t, hub, 2, "import", database, path), `line 2: document "b" was edited`, "--edited", "nothing was imported")
+	expectText(t, runOnNode(t, hub, 2, "import", database, path), `such as "b" in line 2`, "--edited", "nothing was imported")
 	expectText(t, runOnNode(t, hub, 0, "import", database, path, "--edited"), "Imported 2 documents", "1 of them were edited")
 	expectText(t, runOnNode(t, hub, 0, "export", database), `"_id":"a","_rev":"1-`, `"_id":"b","_rev":"2-`)
 }
 
 func TestEditedBackupOfAnotherToolIsRefusedOrKept(t *testing.T) {
-	knownbug.ExpectFailure(t, 16, "the edit of the backup is lost")
+	t.Parallel()
 	hub := startHub(t)
 	runOnNode(t, hub, 0, "import", database, writeTemporaryFile(t, formatRevisionLine("a", "cba", `"due":"june"`)), "--unedited")
 	runOnNode(t, hub, 0, "create", "staging")

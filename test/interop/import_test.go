@@ -37,7 +37,7 @@ func TestImportOfCouchbackupPreservesLeaves(t *testing.T) {
 		source := s.createDatabase(t)
 		documentCount := populateDatabase(t, source)
 		export := runProgram(t, nil, "node_modules/.bin/couchbackup", "--url", source.url, "--db", source.name, "--attachments", "--log", t.TempDir()+"/log")
-		require.NoError(t, compareDatabases(t.Context(), source, importIntoCoppice(t, export), documentCount))
+		require.NoError(t, compareDatabases(t.Context(), source, importIntoCoppice(t, export, "--unedited"), documentCount))
 	})
 }
 
