@@ -130,7 +130,11 @@ func (f *changesFeed) appendHeartbeat() {
 
 // flushDuringScan sends the rows so far and a heartbeat if one is due, and otherwise only a full buffer.
 func (f *changesFeed) flushDuringScan() error {
-	if f.options.heartbeat == 0 || time.Since(f.heartbeatTime) < f.options.heartbeat || f.request.Method == http.MethodHead {
+	interval := f.options.heartbeat
+	if interval == 0 && f.options.mode != feedNormal {
+		interval = f.options.timeout // as in CouchDB
+	}
+	if interval == 0 || time.Since(f.heartbeatTime) < interval || f.request.Method == http.MethodHead {
 		return f.flushIfFull()
 	}
 	f.appendHeartbeat()

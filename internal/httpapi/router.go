@@ -83,6 +83,16 @@ func splitPath(path string) []string {
 // "_local/x". "_design/x" becomes one, a document id, unless a design function such as _view follows.
 func splitRequestPath(escapedPath string) ([]string, error) {
 	segments := splitPath(escapedPath)
+	// CouchDB ignores the empty segment that follows a server or database URL with a trailing slash.
+	for index := range 2 {
+		end := index
+		for end+1 < len(segments) && segments[end] == "" {
+			end++
+		}
+		if end > index {
+			segments = slices.Delete(segments, index, end)
+		}
+	}
 	for index, segment := range segments {
 		var err error
 		if segments[index], err = url.PathUnescape(segment); err != nil {

@@ -40,9 +40,20 @@ func TestFilteredFeedSendsHeartbeatsWhileItScans(t *testing.T) {
 	s.putMany(3*scanPageLength, 2000)
 	// A feed that ends at its limit never waits, so every empty line is from the scan.
 	s.put("/db/last", `{"match":"x"}`)
-	body := s.expect(200, "POST", "/db/_changes?filter=_selector&feed=continuous&limit=1&heartbeat=1", `{"selector":{"match":{"$regex":"x"}}}`).body
-	if !strings.HasPrefix(body, "\n") {
-		t.Errorf("the feed is %.100q, expected a heartbeat before its first row", body)
+	for _, interval := range []string{"heartbeat=1", "timeout=1"} {
+		body := s.expect(200, "POST", "/db/_changes?filter=_selector&feed=continuous&limit=1&"+interval, `{"selector":{"match":{"$regex":"x"}}}`).body
+		if !strings.HasPrefix(body, "\n") || !strings.Contains(body, `"last"`) {
+			t.Errorf("the feed with %s is %.100q, expected a heartbeat before its first row", interval, body)
+		}
+	}
+}
+
+func TestDoubledSlashAfterABaseURLIsIgnored(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t)
+	s.expect(201, "POST", "/db//_bulk_docs", `{"docs":[{"_id":"order"}]}`)
+	for _, path := range []string{"//db", "//_session", "/db//_changes", "///db///order"} {
+		s.get(path)
 	}
 }
 
