@@ -15,7 +15,7 @@ import (
 	"github.com/portmere/coppice/internal/revtree"
 )
 
-var errFeedRolledBack = errors.New("the source lacks a revision that its feed has listed: it was restored")
+var errFeedRolledBack = errors.New("the source lacks a revision that its feed has listed: the revision was purged, or the source was restored")
 
 // A feedWitness detects a rollback of the source by the revisions that its feed listed last. Unlike a
 // barrier it needs no write, and it sees a rollback that stays between two barriers.

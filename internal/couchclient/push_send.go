@@ -46,11 +46,11 @@ func (p *pusher) sendBatch(ctx context.Context, revisions []*outgoingRevision, r
 	return runTransfers(ctx, p.transfers, withAttachments, func(ctx context.Context, revision *outgoingRevision) error {
 		held, err := p.listHeldAttachments(ctx, revision)
 		if err == nil {
-			err = p.sendWithAttachments(ctx, revision, held)
+			err = retryThrottled(ctx, func() error { return p.sendWithAttachments(ctx, revision, held) })
 		}
 		if status := remote.GetStatusCode(err); status == http.StatusPreconditionFailed || status == http.StatusInternalServerError {
 			// The target could not resolve a stub, or its validation function has failed.
-			err = p.sendWithAttachments(ctx, revision, nil)
+			err = retryThrottled(ctx, func() error { return p.sendWithAttachments(ctx, revision, nil) })
 		}
 		switch {
 		case err == nil:

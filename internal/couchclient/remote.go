@@ -61,6 +61,8 @@ type request struct {
 	path    string
 	query   url.Values
 	headers http.Header
+	// A request has a replayable content, a streamed body, or neither.
+	content []byte
 	body    io.Reader
 	length  int64
 	// needsQuorum makes the status 202 an error.
@@ -68,7 +70,22 @@ type request struct {
 }
 
 // sendRequest returns a response with status 2xx, whose body the caller closes, or an error.
-func (r *remoteDatabase) sendRequest(ctx context.Context, specification request) (*http.Response, error) {
+// It repeats a throttled request, unless its body is streamed.
+func (r *remoteDatabase) sendRequest(ctx context.Context, specification request) (response *http.Response, err error) {
+	if specification.body != nil {
+		return r.sendRequestOnce(ctx, specification)
+	}
+	err = retryThrottled(ctx, func() error {
+		if specification.content != nil {
+			specification.body = bytes.NewReader(specification.content)
+		}
+		response, err = r.sendRequestOnce(ctx, specification)
+		return err
+	})
+	return response, err
+}
+
+func (r *remoteDatabase) sendRequestOnce(ctx context.Context, specification request) (*http.Response, error) {
 	target := r.url + specification.path
 	description := specification.method + " " + target
 	if len(specification.query) > 0 {
@@ -106,7 +123,7 @@ func (r *remoteDatabase) sendRequest(ctx context.Context, specification request)
 // withJSON sets the body of a request to encoded JSON.
 func (r request) withJSON(body []byte) request {
 	r.headers = http.Header{"Content-Type": {"application/json"}}
-	r.body, r.length = bytes.NewReader(body), int64(len(body))
+	r.content, r.length = body, int64(len(body))
 	return r
 }
 

@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/portmere/coppice/internal/backoff"
 	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -101,8 +100,7 @@ func (r *replication) runSessions(ctx context.Context) error {
 		}
 		r.statistics.LastError = err.Error()
 		r.reportProgress()
-		delay := backoff.Backoff{Min: minRetryDelay, Max: maxRetryDelay}.ComputeDelay(attemptCount - 1)
-		delay = delay/2 + backoff.GenerateJitter(nil, delay/2)
+		delay := generateRetryDelay(attemptCount)
 		r.Logger.Warn("replication session failed", "error", err, "retry_delay", delay)
 		select {
 		case <-time.After(delay):

@@ -159,6 +159,32 @@ func TestReplicateSurvivesFailingRequests(t *testing.T) {
 	})
 }
 
+func TestThrottledRequestIsRepeatedWithinItsSession(t *testing.T) {
+	forEachDirection(t, func(t *testing.T, f *fixture) {
+		writeDocuments(t, f.source, "order-", 20)
+		photo := storeAttachment(t, f.source, "photo", make([]byte, 1<<20))
+		writeEdits(t, f.source, store.Edit{ID: "album", Body: []byte("{}"), Attachments: []revtree.Attachment{photo}})
+		var throttled sync.Map
+		f.setInterceptor(func(w http.ResponseWriter, r *http.Request, _ http.Handler) bool {
+			_, isRepeated := throttled.LoadOrStore(r.Method+r.URL.Path, true)
+			if !isRepeated {
+				readRequestBody(r)
+				w.WriteHeader(http.StatusTooManyRequests)
+			}
+			return !isRepeated
+		})
+		options := f.buildOptions()
+		options.OnProgress = func(statistics couchclient.Statistics) {
+			if statistics.LastError != "" {
+				t.Errorf("a session failed with %s", statistics.LastError)
+			}
+		}
+		_, err := couchclient.Replicate(t.Context(), options)
+		require.NoError(t, err)
+		f.requireConverged()
+	})
+}
+
 func TestCheckpointNeverPassesAnUnfinishedPage(t *testing.T) {
 	forEachDirection(t, func(t *testing.T, f *fixture) {
 		writeDocuments(t, f.source, "order-", 1600)
