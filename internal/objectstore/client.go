@@ -68,16 +68,20 @@ func newClient(options Options, transport http.RoundTripper) (*Client, error) {
 	if prefix := strings.Trim(options.Prefix, "/"); prefix != "" {
 		c.prefix = prefix + "/"
 	}
+	region := cmp.Or(options.Region, s3utils.GetRegionFromURL(*endpoint), defaultRegion)
+	if strings.EqualFold(endpoint.Hostname(), "s3.amazonaws.com") {
+		endpoint.Host = "s3." + region + ".amazonaws.com" // The global endpoint only redirects there.
+	}
 	c.core, err = minio.NewCore(endpoint.Host, &minio.Options{
 		Creds:  credentials.NewStaticV4(options.AccessKey, options.SecretKey, ""),
 		Secure: endpoint.Scheme == "https", BucketLookup: minio.BucketLookupPath, MaxRetries: attemptCount,
-		Region:    cmp.Or(options.Region, s3utils.GetRegionFromURL(*endpoint), defaultRegion),
+		Region:    region,
 		Transport: &endpointTransport{hostname: endpoint.Hostname(), next: transport},
 	})
 	if err != nil {
 		return nil, err
 	}
-	c.core.SetS3EnableDualstack(false)
+	c.core.SetS3EnableDualstack(strings.Contains(endpoint.Host, ".dualstack."))
 	return c, nil
 }
 
