@@ -18,6 +18,9 @@ import (
 // that copies files can set a file's creation or change time, so the directory keeps its id only
 // while a marker file has the recorded time. A restore over the directory keeps existing files, so
 // each start, stop and flush after a change replaces the marker, and no earlier record matches it.
+//
+// Where files have no creation time, chmod, chown and an SELinux relabel change the marker's time too. So the empty
+// marker also reserves disk blocks, which those operations keep and which no copy has.
 const (
 	copyMarkerFileName  = "copy-marker"
 	directoryIDFileName = "directory-id"
@@ -34,6 +37,8 @@ const downtimeRetention = 24 * time.Hour
 type directoryRecord struct {
 	ID         int64 `json:"id"`
 	MarkerTime int64 `json:"marker_time"`
+	// ModificationTime is that of the marker, in nanoseconds.
+	ModificationTime int64 `json:"modification_time,omitzero"`
 	// UsesAlternate selects one of two marker names, so that the recorded marker exists during its replacement.
 	UsesAlternate bool `json:"uses_alternate"`
 	// StopTime and StartTime enclose the longest downtime that ended within downtimeRetention before the latest start.
@@ -61,6 +66,9 @@ func readDirectoryRecord(directory string) (record directoryRecord, err error) {
 		record = directoryRecord{}
 	}
 	markerTime, err := readChangeTime(record.getMarkerPath(directory))
+	if info, err := os.Stat(record.getMarkerPath(directory)); err == nil && info.ModTime().UnixNano() == record.ModificationTime && hasReservedBlocks(info) {
+		markerTime = record.MarkerTime
+	}
 	switch {
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return record, err
@@ -84,6 +92,12 @@ func (r *directoryRecord) replaceMarker(directory string) (err error) {
 	if err := privatefile.Write(next.getMarkerPath(directory), nil); err != nil {
 		return err
 	}
+	reserveBlocks(next.getMarkerPath(directory))
+	info, err := os.Stat(next.getMarkerPath(directory))
+	if err != nil {
+		return err
+	}
+	next.ModificationTime = info.ModTime().UnixNano()
 	if next.MarkerTime, err = readChangeTime(next.getMarkerPath(directory)); err != nil {
 		return err
 	}

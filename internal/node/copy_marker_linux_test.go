@@ -4,10 +4,12 @@ package node
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/go-json-experiment/json"
 	"golang.org/x/sys/unix"
 
 	"github.com/portmere/coppice/test/require"
@@ -32,5 +34,24 @@ func TestMarkerTimeChangesWithACopyButNotWithChmod(t *testing.T) {
 	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(directory)))
 	if afterChmod, ofCopy := readTime(directory), readTime(copyDirectory); afterChmod != original || ofCopy == original {
 		t.Errorf("marker time %d is %d after chmod and %d in a copy, expected only the copy to differ", original, afterChmod, ofCopy)
+	}
+}
+
+func TestChangedMarkerTimeAloneIsNoCopy(t *testing.T) {
+	directory, copyDirectory := t.TempDir(), filepath.Join(t.TempDir(), "copy")
+	record := directoryRecord{ID: 7}
+	require.NoError(t, record.replaceMarker(directory))
+	if info, err := os.Stat(record.getMarkerPath(directory)); err == nil && !hasReservedBlocks(info) {
+		t.Skip("the file system cannot reserve blocks")
+	}
+	record.MarkerTime-- // as after a chmod where files have no creation time
+	content, err := json.Marshal(record)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, directoryIDFileName), content, 0o600))
+	require.NoError(t, exec.Command("cp", "-a", directory, copyDirectory).Run())
+	for path, isCopy := range map[string]bool{directory: false, copyDirectory: true} {
+		if read, err := readDirectoryRecord(path); err != nil || (read.ID != record.ID) != isCopy {
+			t.Errorf("readDirectoryRecord(%q) = %+v, %v; expected a new id: %v", path, read, err, isCopy)
+		}
 	}
 }
