@@ -61,7 +61,8 @@ func (s *settings) runTablets(ctx context.Context) error {
 		tablets.Go(func() error {
 			client, header := remote.NewSyncClient(tlsConfig).Client, http.Header{"Authorization": {"Bearer " + credential.Token}}
 			hello, err := framer.AppendFrame(nil, &protocol.Hello{
-				ReplicaID: 1, Epochs: []protocol.Epoch{{ID: uint64(index) + 1}},
+				Capabilities: protocol.AllCapabilities,
+				ReplicaID:    1, Epochs: []protocol.Epoch{{ID: uint64(index) + 1}},
 				Sends: true, Receives: true, RequestedChannels: listChannels(index),
 			}, false)
 			if err != nil {

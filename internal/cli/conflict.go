@@ -8,13 +8,11 @@ import (
 	"net/url"
 	"strings"
 
-	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/spf13/cobra"
 
 	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/internal/remote"
-	"github.com/portmere/coppice/internal/version"
 )
 
 type conflictRow struct {
@@ -110,15 +108,10 @@ the kept leaf's keeps the name and the other is renamed, as in pump-1a2b3c4d.jpg
 			}
 			request.Leaves = append([]string{current.Winner}, current.Conflicts...)
 		}
-		if !discardAttachments {
-			if err := checkResolutionKeepsAttachments(ctx, c, database, id, keep, request.Document); err != nil {
-				return err
-			}
-		}
 		var result client.WriteResult
 		err = c.DoJSON(ctx, http.MethodPost, client.JoinPath(database, "_resolve", id), request, &result)
 		if remote.GetStatusCode(err) == http.StatusConflict && len(current.Tombstones) > 0 {
-			// Only a delete conflict needs them, and a server of 0.3.0 or earlier refuses them.
+			// Only a delete conflict needs them.
 			request.Leaves = append(request.Leaves, current.Tombstones...)
 			err = c.DoJSON(ctx, http.MethodPost, client.JoinPath(database, "_resolve", id), request, &result)
 		}
@@ -132,47 +125,4 @@ the kept leaf's keeps the name and the other is renamed, as in pump-1a2b3c4d.jpg
 	command.MarkFlagsOneRequired("discard", "discard-all")
 	command.MarkFlagsMutuallyExclusive("discard", "discard-all")
 	return command
-}
-
-// attachmentListing is the part of a document that identifies its attachments.
-type attachmentListing struct {
-	Revision    string `json:"_rev"`
-	Deleted     bool   `json:"_deleted"`
-	Attachments map[string]struct {
-		Digest string `json:"digest"`
-	} `json:"_attachments"`
-}
-
-// checkResolutionKeepsAttachments refuses a resolution in which a server of version 0.1.0 would delete an
-// attachment. That version keeps only those of merged or, without it, those of the leaf keep.
-func checkResolutionKeepsAttachments(ctx context.Context, c *client.Client, database, id, keep string, merged jsontext.Value) error {
-	// The version string of 0.1.0 depends on how it was built. Every later version has this member.
-	var information struct {
-		Warnings jsontext.Value `json:"warnings"`
-	}
-	if err := c.DoJSON(ctx, http.MethodGet, client.JoinPath(database), nil, &information); err != nil || information.Warnings != nil {
-		return err
-	}
-	var leaves []struct {
-		Document attachmentListing `json:"ok"`
-	}
-	if err := c.DoJSON(ctx, http.MethodGet, client.JoinPath(database, id)+"?open_revs=all", nil, &leaves); err != nil {
-		return err
-	}
-	var kept attachmentListing
-	_ = json.Unmarshal(merged, &kept) // the server reports an invalid document
-	for _, leaf := range leaves {
-		if merged == nil && leaf.Document.Revision == keep {
-			kept = leaf.Document
-		}
-	}
-	for _, leaf := range leaves {
-		for name, attachment := range leaf.Document.Attachments {
-			if !leaf.Document.Deleted && kept.Attachments[name] != attachment {
-				return fmt.Errorf("the server runs version %s, which would delete the attachment %q of %s; resolve on an upgraded server, or pass --discard-attachments",
-					version.First, name, quoteIfNeeded(leaf.Document.Revision))
-			}
-		}
-	}
-	return nil
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/node"
-	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/require"
 )
@@ -55,19 +54,4 @@ func TestChannelListLargerThanAConnection(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestServerWithoutChannelDigestGetsTheList(t *testing.T) {
-	runResumeTest(t, func(f *resumeFixture) {
-		f.tuning.DisabledCapabilities = protocol.CapabilityChannelDigest
-		f.hub.restartFrom(f.hub.disk)
-		f.tuning.DisabledCapabilities = 0
-		granted := f.generateChannels(500)
-		f.grants["wide"] = store.Access{Name: "wide", Read: granted, Write: granted}
-		f.tablet = f.add("wide", node.RoleTablet, buildWideLink(granted))
-		f.writeDocuments(f.hub, 100, 800, 0)
-		f.useSlowLink(connectionBudgetBytes)
-		f.tablet.sync()
-		f.requireConverged()
-	})
 }

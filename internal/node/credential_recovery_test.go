@@ -10,7 +10,6 @@ import (
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/httpapi"
 	"github.com/portmere/coppice/internal/node"
-	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/bubbletest"
@@ -71,22 +70,19 @@ func (s authenticatingServer) requireRefusalsUntilCaughtUp(token string) {
 	}
 }
 
-// runRevocationTest runs test for each role of the recovering server and of the token named "stolen",
-// with and without send times.
+// runRevocationTest runs test for each role of the recovering server and of the token named "stolen".
 func runRevocationTest(t *testing.T, test func(f *fleet, hub *member, issuer authenticatingServer, serverRole node.Role, token string)) {
 	for _, serverRole := range []node.Role{node.RoleHub, node.RoleDepot} {
 		for _, tokenRole := range []auth.Role{auth.RoleTablet, auth.RoleHub} {
-			for _, disabled := range []protocol.Capabilities{0, protocol.CapabilitySendTimes} {
-				t.Run(fmt.Sprintf("server=%s,token=%s,sendTimes=%t", serverRole, tokenRole, disabled == 0), func(t *testing.T) {
-					bubbletest.Run(t, func(t *testing.T) {
-						f := newFleet(t)
-						f.tuning = replicate.Tuning{PageOffers: 5, DisabledCapabilities: disabled}
-						hub := f.add("hub", node.RoleHub, node.Link{})
-						issuer := hub.startAuthentication()
-						test(f, hub, issuer, serverRole, issuer.issueToken("stolen", tokenRole))
-					})
+			t.Run(fmt.Sprintf("server=%s,token=%s", serverRole, tokenRole), func(t *testing.T) {
+				bubbletest.Run(t, func(t *testing.T) {
+					f := newFleet(t)
+					f.tuning = replicate.Tuning{PageOffers: 5}
+					hub := f.add("hub", node.RoleHub, node.Link{})
+					issuer := hub.startAuthentication()
+					test(f, hub, issuer, serverRole, issuer.issueToken("stolen", tokenRole))
 				})
-			}
+			})
 		}
 	}
 }

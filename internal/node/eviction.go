@@ -54,7 +54,7 @@ func (m *attachmentManager) followReplicasLocked() {
 	r, pull := l.groups[0].recorder, &l.groups[0].progress.Pull
 	var evictable protocol.Replicas
 	// The pull sets aside a document that the upstream has acknowledged and then discarded.
-	if r.servesAttachments && !r.replicas.IsSingleCopy && pull.HasInitialChanges() && pull.DeferredCount <= len(pull.Deferred) {
+	if !r.replicas.IsSingleCopy && pull.HasInitialChanges() && pull.DeferredCount <= len(pull.Deferred) {
 		var deferredIDs []string
 		for _, entry := range slices.DeleteFunc(slices.Clone(pull.Deferred), replicate.Deferral.IsInTransfer) {
 			deferredIDs = append(deferredIDs, entry.ID)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/node"
-	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/bubbletest"
@@ -95,23 +94,18 @@ func TestHubGetsFingerprintsAtARevsLimitOfOne(t *testing.T) {
 
 func TestHubGetsTheFingerprintsOfAStateThatATabletHasCarried(t *testing.T) {
 	knownbug.ExpectFailure(t, 26, "hub holds generations [32 2]")
-	stopDepotAfterCarriedState(t, false, 0)
+	stopDepotAfterCarriedState(t, false)
 }
 
 func TestDepotUploadsTheFingerprintsOfACarriedStateBeforeItDropsIt(t *testing.T) {
-	stopDepotAfterCarriedState(t, true, 0)
+	stopDepotAfterCarriedState(t, true)
 }
 
-func TestDepotUploadsTheFingerprintsOfAStateThatAnEarlierReleaseHasCarried(t *testing.T) {
-	stopDepotAfterCarriedState(t, true, protocol.CapabilityFingerprints)
-}
-
-func stopDepotAfterCarriedState(t *testing.T, isReassigned bool, disabledCarrierCapabilities protocol.Capabilities) {
+func stopDepotAfterCarriedState(t *testing.T, isReassigned bool) {
 	runResumeTest(t, func(f *resumeFixture) {
 		depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub"), Channels: crewChannels, Manual: true})
 		f.editPastIdenticalRevision(depot, 32, 0)
 		depot.SetOnline(false)
-		f.tuning.DisabledCapabilities = disabledCarrierCapabilities
 		carrier := f.add("carrier", node.RoleTablet, node.Link{Upstreams: buildURLs("hub"), Manual: true})
 		f.copyStateWithoutFingerprints(depot, carrier)
 		carrier.sync()

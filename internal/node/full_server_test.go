@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/node"
-	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -13,15 +12,13 @@ func TestTabletLeavesAFullHub(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		attachmentBytes int
 		isManual        bool
-		disabled        protocol.Capabilities
 	}{
 		"photo": {attachmentBytes: 200_000}, "photo in one sync": {attachmentBytes: 200_000, isManual: true},
-		"text": {}, "text in one sync": {isManual: true}, "text of an older tablet": {disabled: protocol.CapabilitySpaceDeferrals},
+		"text": {}, "text in one sync": {isManual: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runResumeTest(t, func(f *resumeFixture) {
 				second := f.add("second", node.RoleHub, node.Link{})
-				f.tuning.DisabledCapabilities = testCase.disabled
 				f.tablet.restartFrom(f.tablet.disk, node.Link{
 					Database: databaseName, Upstreams: buildURLs("hub", "second"), Channels: crewChannels, Token: "token", Manual: testCase.isManual,
 				})

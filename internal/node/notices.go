@@ -64,8 +64,7 @@ func (c *noticeClient) canLearnOf(refusal *relayedRefusal) bool {
 
 // mayHaveWritten tells that the client could hold the document hidden, as its author.
 func (c *noticeClient) mayHaveWritten(refusal *relayedRefusal) bool {
-	return c.hello.Capabilities.Has(protocol.CapabilityWriterNotices) &&
-		slices.ContainsFunc(refusal.channelHistory, func(channel string) bool { return c.access.WriteAll || slices.Contains(c.access.Write, channel) })
+	return slices.ContainsFunc(refusal.channelHistory, func(channel string) bool { return c.access.WriteAll || slices.Contains(c.access.Write, channel) })
 }
 
 func (c *noticeClient) sendIfChanged(refusals relayedRefusals) {
@@ -108,9 +107,6 @@ func (c *noticeClient) sendIfChanged(refusals relayedRefusals) {
 		countUnlisted(entry)
 	}
 	notice.Refused = fitting
-	if !c.hello.Capabilities.Has(protocol.CapabilityPendingCounts) {
-		notice.UnlistedRefusalCount, notice.UnlistedPendingCount, notice.OmitsHashes = notice.UnlistedRefusalCount+notice.UnlistedPendingCount, 0, false
-	}
 	if len(notice.Refused)+len(notice.WritableHashes) > 0 || notice.UnlistedRefusalCount+notice.UnlistedPendingCount > 0 {
 		notice.RelayPath = refusals.path
 	}

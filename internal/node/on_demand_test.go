@@ -18,7 +18,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/portmere/coppice/internal/node"
-	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/bubbletest"
@@ -320,36 +319,20 @@ func TestOnDemandDepotServesEveryKindOfClient(t *testing.T) {
 		synced := hub.attachPhoto("synced")
 		hub.edit("text", "crew")
 		waitUntilQuiescent()
-		f.tuning.DisabledCapabilities = protocol.AllCapabilities
-		old := f.addTablet("old", "crew", "depot")
+		eager := f.addTablet("eager", "crew", "depot")
 		f.mutex.Lock()
 		f.unreachable = "hub-1"
 		f.mutex.Unlock()
-		old.requireSyncFailure("the server holds attachments on demand")
-		old.requireDocumentCount(2)
+		eager.requireSyncFailure("the server holds attachments on demand")
+		eager.requireDocumentCount(2)
 		f.mutex.Lock()
 		f.unreachable = ""
 		f.mutex.Unlock()
-		uploaded := old.attachPhoto("uploaded")
-		old.sync()
-		old.requireDownloaded(true, opened, synced)
+		uploaded := eager.attachPhoto("uploaded")
+		eager.sync()
+		eager.requireDownloaded(true, opened, synced)
 		waitUntilQuiescent()
 		require.NoError(t, hub.fetchPhoto("uploaded", uploaded))
-	})
-}
-
-func TestOldServerSendsEveryAttachment(t *testing.T) {
-	bubbletest.Run(t, func(t *testing.T) {
-		f := newFleet(t)
-		f.tuning.DisabledCapabilities = protocol.CapabilityOnDemand
-		hub := f.add("hub-1", node.RoleHub, node.Link{Peers: buildURLs("hub-2")})
-		f.add("hub-2", node.RoleHub, node.Link{Peers: buildURLs("hub-1")})
-		waitUntilQuiescent()
-		photo := hub.attachPhoto("a")
-		f.tuning.DisabledCapabilities = 0
-		depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub-1"), OnDemand: true, AttachmentBudgetBytes: 1})
-		waitUntilQuiescent()
-		depot.requireDownloaded(true, photo)
 	})
 }
 

@@ -218,7 +218,7 @@ func TestLateHelloDoesNotEndANewerSession(t *testing.T) {
 			ended = make(chan error, 1)
 			go func() { ended <- hub.ServeSync(t.Context(), server, hub.getHandle()) }()
 			go func() { _, _ = io.Copy(io.Discard, client) }()
-			frame, err := framer.AppendFrame(nil, &protocol.Hello{ReplicaID: 1, Epochs: []protocol.Epoch{{ID: 1}}, Continuous: true, Receives: true, SessionNumber: sessionNumber}, false)
+			frame, err := framer.AppendFrame(nil, &protocol.Hello{Capabilities: protocol.AllCapabilities, ReplicaID: 1, Epochs: []protocol.Epoch{{ID: 1}}, Continuous: true, Receives: true, SessionNumber: sessionNumber}, false)
 			require.NoError(t, err)
 			_, err = client.Write(frame)
 			require.NoError(t, err)

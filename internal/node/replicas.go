@@ -208,5 +208,4 @@ func (n *Node) readReplicas(database *store.Database, read func(*link) protocol.
 func (n *Node) addReplicas(options *replicate.Options) {
 	database := options.Handle.Database()
 	options.GetReplicas = func() protocol.Replicas { return n.getReplicas(database) }
-	options.GetHighestReplicas = func() protocol.Replicas { return n.getHighestReplicas(database) }
 }

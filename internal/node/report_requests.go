@@ -122,19 +122,13 @@ func (l *link) finishManualSession(ctx context.Context, group *serverGroup) {
 	if startsPolls {
 		r.isPolled = true
 	}
-	// An earlier release answers no request for a report, so only the end of a complete session shows one to be current.
-	isLastReport := wasConnected && group.progress.CaughtUp && !r.peer.Capabilities.Has(protocol.CapabilityFilter)
 	l.mutex.Unlock()
 	l.recordDisconnection(group)
 	if startsPolls {
 		l.node.supervisor.Go(func() { l.pollReport(group, r, server, query) })
 	}
 	// After an error, the next sync or download evicts.
-	switch {
-	case !wasConnected || group.isPeer || !l.attachments.isOnDemand():
-	case isLastReport:
-		_ = l.attachments.evictAttachments(ctx, 0, nil)
-	default:
+	if wasConnected && !group.isPeer && l.attachments.isOnDemand() {
 		_ = l.attachments.evictOnCurrentReport(ctx, 0)
 	}
 }

@@ -6,19 +6,17 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/node"
-	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/require"
 )
 
-// One of the delays puts the reassignment between the hub's scan and its answer to the request.
+// One of the delays puts the reassignment between the hub's scan and the end of the sync.
 func TestRestoreReturnsADocumentThatWasReassignedDuringASync(t *testing.T) {
 	const readDelay = time.Second
 	for delay := readDelay / 2; delay < 12*readDelay; delay += readDelay {
 		t.Run(fmt.Sprint(delay), func(t *testing.T) {
 			runFleetTest(t, func(t *testing.T, f *fleet) {
-				f.tuning.DisabledCapabilities = protocol.CapabilityChanges // Each document then takes a request.
 				hub := f.add("hub", node.RoleHub, node.Link{})
 				tablet := f.addTablet("tablet", "crew", "hub")
 				hub.edit("order", "crew")

@@ -132,7 +132,7 @@ func (o *sessionObserver) observeHello(peer *protocol.Hello) error {
 			return err
 		}
 	}
-	if l.signedRevocationTargets != nil && peer.Role == string(RoleHub) && peer.Capabilities.Has(protocol.CapabilityRecovery) {
+	if l.signedRevocationTargets != nil && peer.Role == string(RoleHub) {
 		l.requestSignedRevocationReturn(o.session.serverURL)
 	}
 	defer l.reportHubRollback(o.session.serverURL, peer) // Its reads must not delay the gate.

@@ -112,24 +112,21 @@ func TestFailoverKeepsAcknowledgedEdits(t *testing.T) {
 
 func TestRefusalsPastTheListLimit(t *testing.T) {
 	const count = protocol.MaxReportedDeferred + 44
-	for disabled, listedCount := range map[protocol.Capabilities]int{0: count, protocol.AllCapabilities: protocol.MaxReportedDeferred} {
-		bubbletest.Run(t, func(t *testing.T) {
-			f := newFleet(t)
-			f.tuning.DisabledCapabilities = disabled
-			f.add("hub", node.RoleHub, node.Link{})
-			tablet := f.addSubscriber("tablet", node.RoleTablet, "hub", []string{"a", "b"}, []string{"a"})
-			tablet.editMany("b", count)
-			waitUntilQuiescent()
-			tablet.editMany("a", 50)
-			waitUntilQuiescent()
-			if status := tablet.requireBacklog(count, count); len(status.Refused) != listedCount {
-				t.Errorf("%d refusals are listed, expected %d", len(status.Refused), listedCount)
-			}
-			f.setGrant("tablet", []string{"a", "b"}, nil)
-			tablet.reconnect()
-			tablet.requireBacklog(0, 0)
-		})
-	}
+	bubbletest.Run(t, func(t *testing.T) {
+		f := newFleet(t)
+		f.add("hub", node.RoleHub, node.Link{})
+		tablet := f.addSubscriber("tablet", node.RoleTablet, "hub", []string{"a", "b"}, []string{"a"})
+		tablet.editMany("b", count)
+		waitUntilQuiescent()
+		tablet.editMany("a", 50)
+		waitUntilQuiescent()
+		if status := tablet.requireBacklog(count, count); len(status.Refused) != count {
+			t.Errorf("%d refusals are listed, expected %d", len(status.Refused), count)
+		}
+		f.setGrant("tablet", []string{"a", "b"}, nil)
+		tablet.reconnect()
+		tablet.requireBacklog(0, 0)
+	})
 }
 
 func TestHubRefusalReachesTabletThroughDepots(t *testing.T) {
@@ -315,7 +312,7 @@ func TestContinuousReplicationSurvivesRestart(t *testing.T) {
 }
 
 func TestMissingRequiredCapabilityIsFinal(t *testing.T) {
-	tunings := []replicate.Tuning{{RequiredCapabilities: protocol.CapabilityNotices}, {DisabledCapabilities: protocol.CapabilityNotices}}
+	tunings := []replicate.Tuning{{}, {DisabledCapabilities: protocol.CapabilityVersion5 >> 1}}
 	for hubIndex := range tunings {
 		bubbletest.Run(t, func(t *testing.T) {
 			f := newFleet(t)

@@ -9,17 +9,14 @@ import (
 
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/node"
-	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/bubbletest"
 	"github.com/portmere/coppice/test/require"
 )
 
-func TestPushToAnOlderHubReturnsWhilePhotosKeepArriving(t *testing.T) {
+func TestPushReturnsWhilePhotosKeepArriving(t *testing.T) {
 	runResumeTest(t, func(f *resumeFixture) {
-		f.tuning.DisabledCapabilities = protocol.AllCapabilities
-		f.hub.restartFrom(f.hub.disk)
 		f.writeDocument(f.tablet, "earlier", 10, 100_000)
 		f.link.Store(&unreliableLink{bytesPerSecond: 200_000, roundTrip: 20 * time.Millisecond, budgetBytes: 300_000})
 		f.writeDocuments(f.tablet, 5, 10, 100_000)

@@ -3,9 +3,7 @@ package node_test
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
-	"net"
 	"testing"
 	"time"
 
@@ -226,31 +224,6 @@ func TestIncompleteServerEndsNoRecoveryIfAChannelIsNotGranted(t *testing.T) {
 	})
 }
 
-func TestNewTabletOfAnEarlierReleaseIsNotToldOfAnIncompleteServer(t *testing.T) {
-	bubbletest.Run(t, func(t *testing.T) {
-		depot, _ := restoreBehindIncompleteDepot(newFleet(t), node.Link{Upstreams: buildURLs("depot"), Channels: []string{"crew"}, Manual: true})
-		var framer protocol.Framer
-		for documentCount, expected := range []bool{false, true} {
-			client, server := net.Pipe()
-			go func() { _ = depot.ServeSync(t.Context(), server, depot.getHandle()) }()
-			frame, err := framer.AppendFrame(nil, &protocol.Hello{
-				Role: string(node.RoleTablet), Epochs: []protocol.Epoch{{ID: 1}}, Receives: true,
-				Capabilities: protocol.CapabilityRecovery, DocumentCount: uint64(documentCount),
-			}, false)
-			require.NoError(t, err)
-			_, err = client.Write(frame)
-			require.NoError(t, err)
-			header, err := protocol.ReadHeader(client)
-			require.NoError(t, err)
-			hello, err := framer.ReadMessage(client, header)
-			require.NoError(t, errors.Join(err, client.Close()))
-			if actual := hello.(*protocol.Hello).Coverage != nil; actual != expected {
-				t.Errorf("a tablet with %d documents gets a coverage: %t, expected %t", documentCount, actual, expected)
-			}
-		}
-	})
-}
-
 func TestServerWithUnrecoveredDocumentsEndsNoRecovery(t *testing.T) {
 	bubbletest.Run(t, func(t *testing.T) {
 		f := newFleet(t)
@@ -423,34 +396,5 @@ func TestOfflineEditDoesNotReturnAnUnrecoveredDocumentToItsFormerCrew(t *testing
 			t.Fatalf("the former crew reads the unrecovered document, with the leaves %v", tablet.listLeaves("order"))
 		}
 		require.ErrorIs(t, err, store.ErrNotFound)
-	})
-}
-
-// A tablet of 0.3.0 or earlier waits for another server if the server's Hello has a Coverage.
-func TestInterruptedNewTabletOfAnEarlierReleaseIsNotToldOfAnIncompleteServer(t *testing.T) {
-	knownbug.ExpectFailure(t, 209, "the new tablet gets a Coverage with DocumentCount 1")
-	runFleetTest(t, func(t *testing.T, f *fleet) {
-		restoreBehindIncompleteDepot(f, node.Link{Upstreams: buildURLs("depot"), Channels: []string{"crew"}, Manual: true})
-		var framer protocol.Framer
-		// Both sessions have the same epoch, so the tablet was not restored between them.
-		for documentCount := range uint64(2) {
-			client, err := f.dial(t.Context(), buildURLs("depot")[0], databaseName, "")
-			require.NoError(t, err)
-			frame, err := framer.AppendFrame(nil, &protocol.Hello{
-				Role: string(node.RoleTablet), ReplicaID: 1, Epochs: []protocol.Epoch{{ID: 1}}, SessionNumber: uint32(documentCount) + 1,
-				Receives: true, Capabilities: protocol.CapabilityRecovery, DocumentCount: documentCount,
-			}, false)
-			require.NoError(t, err)
-			_, err = client.Write(frame)
-			require.NoError(t, err)
-			header, err := protocol.ReadHeader(client)
-			require.NoError(t, err)
-			hello, err := framer.ReadMessage(client, header)
-			require.NoError(t, errors.Join(err, client.Close()))
-			if hello.(*protocol.Hello).Coverage != nil {
-				t.Fatalf("the new tablet gets a Coverage with DocumentCount %d, expected none", documentCount)
-			}
-			waitUntilQuiescent()
-		}
 	})
 }

@@ -19,9 +19,8 @@ type uploadRecorder struct {
 	epoch uint64
 	// continuous is set in a one-shot session beside a continuous one.
 	continuous *serverGroup
-	// announcesOnDemand tells that this node's Hello has HasOnDemandNodes, and servesAttachments that
-	// the session has protocol.CapabilityOnDemand.
-	announcesOnDemand, servesAttachments bool
+	// announcesOnDemand tells that this node's Hello has HasOnDemandNodes.
+	announcesOnDemand bool
 	// interrupt ends a continuous session, which is then opened again.
 	interrupt context.CancelCauseFunc
 
@@ -58,11 +57,7 @@ func (r *uploadRecorder) recordHello(serverURL string, peer *protocol.Hello, mar
 	l.updateProgress(func() {
 		r.peer, r.epoch = peer, peer.GetCurrentEpochID()
 		l.stored.Ledger = l.stored.Ledger.AddHello(serverURL, peer.Epochs, l.describeServersLocked()).SetHub(r.epoch, peer.Role == string(RoleHub))
-		if !(peer.Capabilities &^ l.node.options.Tuning.DisabledCapabilities).Has(protocol.CapabilityNotices) {
-			l.stored.Ledger = l.stored.Ledger.AddRelayedRefusals(r.epoch, uploads.Refusals{})
-		}
 		l.withdrawReplacedSessionsLocked(peer)
-		r.servesAttachments = (peer.Capabilities &^ l.node.options.Tuning.DisabledCapabilities).Has(protocol.CapabilityOnDemand)
 		// A delayed Hello of an earlier epoch may have replaced the record, and an idle session repeats no acknowledgement.
 		for _, other := range l.peerSessions[r.epoch] {
 			if other.acknowledgement != nil && !l.stored.Ledger.Supersedes(r.epoch, other.acknowledgement) {

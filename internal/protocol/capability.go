@@ -1,58 +1,18 @@
 package protocol
 
-// Capabilities is a set of optional extensions of the protocol. Each Hello announces its sender's
-// set, and a session uses the intersection. What a client sends before it has read the server's
-// Hello must be in the base format.
+// Capabilities is a set of extensions of the protocol. Each Hello announces its sender's set, and a
+// session uses the intersection. What a client sends before it has read the server's Hello may use
+// only RequiredCapabilities.
 type Capabilities uint64
+
+// RequiredCapabilities is the set of release 0.4.0. A peer that lacks one is refused. Every bit must
+// stay announced, because 0.4.0 selects the formats and routing rules of older releases by its absence.
+const RequiredCapabilities Capabilities = 1<<22 - 1
 
 // The bit of a capability is part of the wire format: append new ones, and never reuse one.
 const (
-	// CapabilityResume adds segments, receipts, fetch streams, staged transfers and positions inside a page.
-	CapabilityResume Capabilities = 1 << iota
-	// CapabilityReplicas adds Replicated and Discarded to Document, and FeedComplete and Report to Acknowledgement.
-	CapabilityReplicas
-	// CapabilityNotices adds Notice, and lists of up to MaxListedRefusals in Acknowledgement.
-	CapabilityNotices
-	// CapabilityCouchDBWinner tells that the node orders the hashes of leaves as CouchDB does.
-	CapabilityCouchDBWinner
-	// CapabilityRecovery adds Hello.Coverage, and tells that a hub accepts POST /_withdrawals.
-	CapabilityRecovery
-	// CapabilityAllRefusals raises the lists in an Acknowledgement or a Notice for a depot to MaxDeferred.
-	CapabilityAllRefusals
-	// CapabilityDelivery adds Acknowledgement.Delivery.
-	CapabilityDelivery
-	// CapabilityChanges adds Proposal, Subscribe.Push, Changes and Resend.
-	CapabilityChanges
-	// CapabilityChannelDigest adds Hello.HasChannelDigest, and cursors without names in Subscribe.
-	CapabilityChannelDigest
-	// CapabilityHeartbeats adds Heartbeat.ReconnectMilliseconds, and bounds the silence of a busy server more tightly.
-	CapabilityHeartbeats
-	// CapabilityRemovalOffers lets a subscriber offer, with the digest 0, a document that it has removed on a single hub's confirmation.
-	CapabilityRemovalOffers
-	// CapabilityOnDemand adds Hello.HasOnDemandNodes, and tells that a server answers GET /{db}/_attachment.
-	CapabilityOnDemand
-	// CapabilityFilter adds Filter.
-	CapabilityFilter
-	// CapabilitySpaceDeferrals tells that a linked client tries another server if one defers a document for lack of space.
-	CapabilitySpaceDeferrals
-	// CapabilitySendTimes adds SendTime.
-	CapabilitySendTimes
-	// CapabilityRefusalRanges adds Acknowledgement.DeferredRange.
-	CapabilityRefusalRanges
-	// CapabilityWriterNotices adds Notice.WritableHashes.
-	CapabilityWriterNotices
-	// CapabilityLongExclusions raises the list of a ReplicaReport from MaxReportedDeferred to MaxExclusions.
-	CapabilityLongExclusions
-	// CapabilitySoughtLength adds Fetch.SoughtLength.
-	CapabilitySoughtLength
-	// CapabilityPendingCounts adds Acknowledgement.PendingCount, and Notice.UnlistedPendingCount and OmitsHashes.
-	CapabilityPendingCounts
-	// CapabilityFingerprints adds the have set that asks for fingerprints, and the transfer that has them.
-	CapabilityFingerprints
-	// CapabilityUnrecoveredHashes adds Hello.UnrecoveredHashes.
-	CapabilityUnrecoveredHashes
 	// CapabilityVersion5 announces everything that version 0.5.0 adds.
-	CapabilityVersion5
+	CapabilityVersion5 = (RequiredCapabilities + 1) << iota
 	capabilityLimit
 )
 

@@ -2,8 +2,6 @@ package protocol
 
 import "github.com/portmere/coppice/internal/delta"
 
-// The messages of this file need CapabilityChanges.
-
 // MaxResentEntries bounds a Resend, which may name every entry of the unacknowledged pages.
 const MaxResentEntries = 8 * MaxPageOffers
 

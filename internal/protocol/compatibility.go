@@ -19,10 +19,10 @@ func (c *codec) transcodeVersion() {
 	}
 }
 
-// Require returns ErrIncompatible unless the set, which a peer announced, includes all of required.
-func (c Capabilities) Require(required Capabilities) error {
-	if c.Has(required) {
+// CheckRequired returns ErrIncompatible unless the set, which a peer announced, includes RequiredCapabilities.
+func (c Capabilities) CheckRequired() error {
+	if c.Has(RequiredCapabilities) {
 		return nil
 	}
-	return fmt.Errorf("%w: the peer lacks the required capabilities %#x", ErrIncompatible, uint64(required&^c))
+	return fmt.Errorf("%w: a release before 0.4.0 cannot sync until it is upgraded in place; keep its data directory, and it then uploads its unsent edits", ErrIncompatible)
 }

@@ -15,8 +15,8 @@ const (
 	KindAbsent
 	// KindFailure: the sender cannot read the document, and Data is the reason.
 	KindFailure
-	_ // Peers before 0.3.0 send this kind only to a peer that announces codebook slots.
-	// KindOversized: the reply has about Length bytes, and must be fetched. It needs CapabilityResume.
+	_ // This value is reserved.
+	// KindOversized: the reply has about Length bytes, and must be fetched.
 	KindOversized
 )
 

@@ -2,15 +2,14 @@ package protocol
 
 import "github.com/portmere/coppice/internal/revtree"
 
-// StreamCount bounds the stream number of a Fetch. Stream 0 is that of the base protocol; the
-// others need CapabilityResume.
+// StreamCount bounds the stream number of a Fetch. Stream 0 occurs only in the handshake and inside staged transfers.
 const StreamCount = 8
 
 // Fetch asks for content from Offset on: the bodies of Revisions if there are any, else the
 // document's state if IsState is set, else the attachment with the given SHA256. Replies keep the
 // order of fetches within each Stream.
 //
-// Outside stream 0, bodies and states are sent as a staged transfer: a sequence of frames that stays the
+// Bodies and states are sent as a staged transfer: a sequence of frames that stays the
 // same while the document changes. SHA256 then names the staged transfer to continue, if any.
 type Fetch struct {
 	ID        string
@@ -23,7 +22,7 @@ type Fetch struct {
 	// HaveSet is the receiver's have set or, with HaveSetRange, a part of it.
 	HaveSet      []byte
 	HaveSetRange *ContentRange
-	// SoughtLength, unless 0, is the length of an attachment that a server has lost. It needs CapabilitySoughtLength.
+	// SoughtLength, unless 0, is the length of an attachment that a server has lost.
 	SoughtLength uint64
 }
 
@@ -33,7 +32,7 @@ type ContentRange struct {
 	Length, Offset uint64
 }
 
-// Chunk is part of the reply to a Fetch: bytes of an attachment or a staged transfer or, in stream 0, the
+// Chunk is part of the reply to a Fetch: bytes of an attachment or a staged transfer or, inside a staged transfer, the
 // bodies of the next revisions, where an empty body means that the revision is no longer a leaf.
 type Chunk struct {
 	Data   []byte

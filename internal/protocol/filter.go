@@ -4,7 +4,7 @@ package protocol
 const MaxFilterIDs = 1 << 20
 
 // Filter, from an ad hoc client, precedes its Subscribe and restricts the feed to the
-// documents that satisfy both conditions. It needs CapabilityFilter.
+// documents that satisfy both conditions.
 type Filter struct {
 	// HasIDs tells that only the documents in IDHashes are selected. Those are the XXH3 hashes of the IDs.
 	HasIDs   bool

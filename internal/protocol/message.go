@@ -46,7 +46,7 @@ type Hello struct {
 	RolledBack bool
 	// Resumed tells that the client's previous session was interrupted, and asks for small units of work.
 	Resumed bool
-	// SendsRequested, from a server under CapabilityResume, replaces SentChannels with the client's RequestedChannels.
+	// SendsRequested, from a server, replaces SentChannels with the client's RequestedChannels.
 	SendsRequested bool
 	// AcceptsProposal, from a server, tells that the client's Proposal has taken the place of its Subscribe.
 	AcceptsProposal bool
@@ -64,7 +64,7 @@ type Hello struct {
 	HeldChannels []string
 	// Coverage is sent by a server whose database is incomplete.
 	Coverage *Coverage
-	// UnrecoveredHashes, from a server with a Coverage under CapabilityUnrecoveredHashes, has the XXH3 hashes of the ids
+	// UnrecoveredHashes, from a server with a Coverage, has the XXH3 hashes of the ids
 	// that its recovery has ended without. The single hash 2^64-1 stands for every id.
 	UnrecoveredHashes []uint64
 }
@@ -94,8 +94,7 @@ type Subscribe struct {
 	Cursors []Cursor
 	// Buckets holds the receiver's range digests, if it has no checkpoint and many documents.
 	Buckets []uint64
-	// Push needs CapabilityChanges.
-	Push *PushRequest
+	Push    *PushRequest
 }
 
 // Offer announces the state of one document. Digest 0 means that the document has left the
@@ -152,21 +151,20 @@ type Acknowledgement struct {
 	// HasSupersededLeaf tells that a merge of the session has discarded a leaf that the sender may still show. Older nodes ignore it.
 	HasSupersededLeaf bool
 	// Deferred lists the first of DeferredCount documents by ID: at most MaxReportedDeferred, or
-	// MaxListedRefusals under CapabilityNotices.
+	// MaxListedRefusals if Settled is set.
 	Deferred      []Deferral
 	DeferredCount uint64
-	// Counts needs CapabilityResume.
-	Counts *Counts
-	// FeedComplete tells that Through was the end of the feed. It and Report need CapabilityReplicas.
+	Counts        *Counts
+	// FeedComplete tells that Through was the end of the feed.
 	FeedComplete bool
 	Report       *ReplicaReport
-	// Delivery needs CapabilityDelivery. It is absent until the refusals of earlier sessions have been retried.
+	// Delivery is absent until the refusals of earlier sessions have been retried.
 	Delivery *Delivery
-	// DeferredRange needs CapabilityRefusalRanges. It lists every deferred document from its first ID to its last.
+	// DeferredRange lists every deferred document from its first ID to its last.
 	DeferredRange []Deferral
 	// HasRanges tells that DeferredRange, in this session and later ones, lists every document that Deferred omits.
 	HasRanges bool
-	// PendingCount needs CapabilityPendingCounts. It is the part of DeferredCount that only waits, if Deferred is truncated and Settled is set.
+	// PendingCount is the part of DeferredCount that only waits, if Deferred is truncated and Settled is set.
 	PendingCount *uint64
 }
 
@@ -182,7 +180,7 @@ type Delivery struct {
 // up asks for heartbeats at that interval, and the server confirms it.
 type Heartbeat struct {
 	IntervalSeconds uint64
-	// ReconnectMilliseconds, from a server under CapabilityHeartbeats, is the time over which its clients
+	// ReconnectMilliseconds, from a server, is the time over which its clients
 	// should spread their move to another server if they lose it.
 	ReconnectMilliseconds uint64
 }

@@ -1,12 +1,12 @@
 package protocol
 
-// MaxListedRefusals bounds the list of an Acknowledgement under CapabilityNotices.
+// MaxListedRefusals bounds the list of an Acknowledgement.
 const MaxListedRefusals = 4096
 
 // GetRefusalLimit returns the length of the longest list of refusals for the client that sent m. A depot
 // needs every ID: it cannot tell which of its clients an unlisted refusal concerns, and must tell all.
 func (m *Hello) GetRefusalLimit() int {
-	if m.Role == "depot" && m.Capabilities.Has(CapabilityAllRefusals) {
+	if m.Role == "depot" {
 		return MaxDeferred
 	}
 	return MaxListedRefusals
@@ -25,7 +25,7 @@ func TruncateRefusals(entries []Deferral) []Deferral {
 }
 
 // Notice tells a client what keeps it from being caught up although its session is. It supersedes
-// earlier ones, and needs CapabilityNotices.
+// earlier ones.
 type Notice struct {
 	// Refused lists documents that the server accepted and its own upstream refused. There may be
 	// UnlistedRefusalCount more.
@@ -37,11 +37,11 @@ type Notice struct {
 	// credential names and that the client does not pull.
 	UnsubscribedChannels []string
 	UnsubscribedCount    uint64
-	// WritableHashes needs CapabilityWriterNotices. It has the XXH3 hashes of the IDs of further refused
+	// WritableHashes has the XXH3 hashes of the IDs of further refused
 	// documents, which the client may write but is not known to hold or read.
 	WritableHashes []uint64
 	// UnlistedPendingCount counts the documents beyond Refused that have changed since their refusal. OmitsHashes tells
-	// that WritableHashes is truncated. Both need CapabilityPendingCounts.
+	// that WritableHashes is truncated.
 	UnlistedPendingCount uint64
 	OmitsHashes          bool
 }

@@ -19,8 +19,8 @@ type PushRequest struct {
 	AcceptsReferences bool
 }
 
-// Proposal may precede a client's Hello, on a transport that hides it from servers without
-// CapabilityChanges. If the server's Hello accepts it, it stands for the client's Subscribe.
+// Proposal may precede a client's Hello.
+// If the server's Hello accepts it, it stands for the client's Subscribe.
 type Proposal struct {
 	// Request has neither Base nor Hint, which come from the selected position.
 	Request PushRequest

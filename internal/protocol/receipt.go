@@ -1,6 +1,6 @@
 package protocol
 
-// Receipt opens the peer's flow control window. It needs CapabilityResume, and promises no durability.
+// Receipt opens the peer's flow control window. It promises no durability.
 type Receipt struct {
 	// ByteCount is the length of the frames that have arrived in this session.
 	ByteCount uint64

@@ -2,7 +2,7 @@ package protocol
 
 import "slices"
 
-// MaxExclusions bounds the list of a ReplicaReport under CapabilityLongExclusions.
+// MaxExclusions bounds the list of a ReplicaReport.
 const MaxExclusions = 4096
 
 // Replicas tells how much of a node's database the hubs durably hold.

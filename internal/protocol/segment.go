@@ -10,7 +10,7 @@ import (
 	"github.com/portmere/coppice/internal/lzp"
 )
 
-// With CapabilityResume, a batch of documents may travel as several frames, called segments. Each
+// A batch of documents may travel as several frames, called segments. Each
 // holds a Documents message, or each a Changes message, and together they form one compressed stream
 // that is flushed after each. So any prefix of the batch can be merged, and the batch compresses almost
 // as well as one frame.

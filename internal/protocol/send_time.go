@@ -6,7 +6,7 @@ import "time"
 const SendTimeInterval = time.Second
 
 // SendTime dates the frames that follow it, which may have waited in buffers. A server or a peer hub
-// sends it under CapabilitySendTimes. Frames before the first one have the time 0.
+// sends it. Frames before the first one have the time 0.
 type SendTime struct {
 	// Milliseconds counts from the end of the sender's handshake.
 	Milliseconds uint64

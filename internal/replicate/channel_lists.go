@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -24,10 +23,8 @@ const (
 	channelListGroup = "channels"
 )
 
-var errChannelDigest = errors.New("the server does not accept a digest in place of the channel lists")
-
 // abbreviateHello returns hello, or a copy with the digest of its lists, which it keeps in s.channelLists.
-// The copy is in the base format, and requests one channel that does not exist.
+// The copy requests one channel that does not exist.
 func (s *session) abbreviateHello(hello *protocol.Hello) (*protocol.Hello, error) {
 	byteCount := 0
 	for _, channel := range slices.Concat(hello.RequestedChannels, hello.SentChannels, hello.HeldChannels) {
@@ -94,11 +91,7 @@ func (s *session) serveChannelLists(ctx context.Context) error {
 
 // expandHello puts the lists in place of the digest in the peer's Hello, if that has one.
 func (s *session) expandHello(ctx context.Context, peer *protocol.Hello) error {
-	isSupported := (s.local.Capabilities & peer.Capabilities).Has(protocol.CapabilityChannelDigest)
-	if s.channelLists != nil && !isSupported {
-		return errChannelDigest
-	}
-	if !peer.HasChannelDigest || !isSupported {
+	if !peer.HasChannelDigest {
 		return nil
 	}
 	var sha []byte
@@ -179,7 +172,7 @@ func (s *session) fetchChannelLists(ctx context.Context, sha [32]byte) ([]byte, 
 // encodeSubscribeCursors leaves out the names of the channels if many have a position of their own.
 func (c *checkpointer) encodeSubscribeCursors() []protocol.Cursor {
 	encoded := encodeCursors(c.cursors)
-	if len(encoded) <= maxListedCursors || !c.hasCapability(protocol.CapabilityChannelDigest) {
+	if len(encoded) <= maxListedCursors {
 		return encoded
 	}
 	encoded = make([]protocol.Cursor, len(c.cursors))

@@ -73,8 +73,6 @@ type serverState struct {
 	initialPosition *initialPosition
 	// pushPosition is the server's checkpoint of this node's feed when the last session began.
 	pushPosition uint64
-	// needsChannelLists tells that the server lacks CapabilityChannelDigest.
-	needsChannelLists bool
 	// hintWaitCount counts the consecutive resumed sessions from a hint.
 	hintWaitCount int
 	// hasWrongHint lasts until a session settles. A full disk keeps the hint in the stored list of sources.
@@ -99,7 +97,7 @@ func (c *Client) runSession(ctx context.Context, dial dialResult, options Client
 	}
 	result, err = c.upgradeAndRun(ctx, dial, options)
 	// The next session with the server avoids each of these errors.
-	for _, avoidable := range []error{errChannelDigest, ErrSubscriptionChanged, errWrongHint} {
+	for _, avoidable := range []error{ErrSubscriptionChanged, errWrongHint} {
 		if !errors.Is(err, avoidable) {
 			continue
 		}
@@ -156,7 +154,6 @@ func (c *Client) upgradeAndRun(ctx context.Context, dial dialResult, options Cli
 		err = cause
 	}
 	finish(err, ctx.Err() != nil)
-	s.server.needsChannelLists = s.server.needsChannelLists || errors.Is(err, errChannelDigest)
 	s.server.hasWrongHint = s.server.hasWrongHint && !result.hasSettled || errors.Is(err, errWrongHint)
 	result.reconnectWindow = s.connection.monitor.getSilence().reconnectWindow
 	return result, err

@@ -72,9 +72,6 @@ func (c *sendClock) computeDelay(now time.Time) time.Duration {
 
 // startSendClocks follows the handshake. The session's reader calls it.
 func (s *session) startSendClocks() {
-	if !s.hasCapability(protocol.CapabilitySendTimes) {
-		return
-	}
 	c := s.connection
 	if s.isClient || s.local.Peer {
 		c.peerClock.origin = time.Now()

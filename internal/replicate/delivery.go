@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/protocol"
-	"github.com/portmere/coppice/internal/store"
 )
 
 // No session settles while attachments or large documents keep arriving. So completeness is a
@@ -102,9 +101,8 @@ func (t *deliveryTracker) recordDelivery(through uint64) {
 // deliveries follows both directions across the sessions of a client with one server epoch.
 type deliveries struct {
 	// mutex guards the rest, and is taken after session.mutex.
-	mutex           sync.Mutex
-	pull, push      deliveryTracker
-	pushedTransfers transferWatch
+	mutex      sync.Mutex
+	pull, push deliveryTracker
 }
 
 func (d *deliveries) recordFeedEnd(tracker *deliveryTracker, through uint64, endTime time.Time) {
@@ -129,9 +127,7 @@ func (d *deliveries) recordDelivery(tracker *deliveryTracker, direction *Directi
 	}
 	// Each further delivery includes what was written during the one before, which usually ends a one-shot sync.
 	const minDeliveryCount = 3
-	// A growing backlog may never let followTransfers infer another.
-	isInferred := tracker == &d.push && d.pushedTransfers.deliveredThrough > 0
-	direction.hasOnlyLaterChanges = tracker.deliveryCount >= minDeliveryCount || isInferred && tracker.deliveryCount > 0
+	direction.hasOnlyLaterChanges = tracker.deliveryCount >= minDeliveryCount
 }
 
 // getDelivery returns nil until the refusals of earlier sessions have been retried.
@@ -143,59 +139,13 @@ func (q *retryQueue) getDelivery() *protocol.Delivery {
 	return &protocol.Delivery{Through: c.delivery.getThrough(), RefusedCount: uint64(c.countDeferred() - len(c.delivery.pending))}
 }
 
-// inferDelivery also serves a peer without CapabilityDelivery, while that lists all that it has in transfer.
+// inferDelivery returns m.Delivery or, if that is absent and nothing is in transfer, the acknowledged position.
 func (q *pageQueue) inferDelivery(m *protocol.Acknowledgement) *protocol.Delivery {
 	hasReachedEnd := q.firstCompletePage > 0 && m.PageCount >= q.firstCompletePage
 	if m.Delivery == nil && hasReachedEnd && (m.DeferredCount == 0 || m.Settled) {
 		return &protocol.Delivery{Through: m.Through, RefusedCount: m.DeferredCount}
 	}
-	if hasReachedEnd && !q.hasCapability(protocol.CapabilityDelivery) && uint64(len(m.Deferred)) == m.DeferredCount {
-		return q.deliveries.followTransfers(m)
-	}
 	return m.Delivery
-}
-
-// transferWatch infers the delivered position from the lists of a peer that does not report it.
-type transferWatch struct {
-	// Once awaitedIDs have all left the list, awaitedThrough becomes deliveredThrough.
-	awaitedIDs                       []string
-	awaitedThrough, deliveredThrough uint64
-}
-
-// followTransfers takes an acknowledgement with a whole list. It returns nil until a position is delivered.
-func (d *deliveries) followTransfers(m *protocol.Acknowledgement) *protocol.Delivery {
-	var ids []string
-	for _, entry := range m.Deferred {
-		if Deferral(entry).IsInTransfer() {
-			ids = append(ids, entry.ID)
-		}
-	}
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	w := &d.pushedTransfers
-	w.awaitedIDs = slices.DeleteFunc(w.awaitedIDs, func(id string) bool { return !slices.Contains(ids, id) })
-	if len(w.awaitedIDs) == 0 {
-		*w = transferWatch{awaitedIDs: ids, awaitedThrough: m.Through, deliveredThrough: w.awaitedThrough}
-	}
-	if w.deliveredThrough == 0 {
-		return nil
-	}
-	return &protocol.Delivery{Through: w.deliveredThrough, RefusedCount: uint64(len(m.Deferred) - len(ids))}
-}
-
-// findFinalPosition returns the position of cursors if a one-shot push need offer nothing after it, and otherwise 0.
-// A peer without CapabilityDelivery shows no progress while its list of transfers is truncated, so that list must not keep growing.
-func (s *session) findFinalPosition(cursors []store.Cursor) uint64 {
-	if !s.isClient || s.local.Continuous || s.hasCapability(protocol.CapabilityDelivery) || len(cursors) == 0 {
-		return 0
-	}
-	position := slices.MinFunc(cursors, func(a, b store.Cursor) int { return cmp.Compare(a.After, b.After) }).After
-	s.deliveries.mutex.Lock()
-	defer s.deliveries.mutex.Unlock()
-	if first := s.deliveries.push.firstThrough; first == 0 || position < first {
-		return 0
-	}
-	return position
 }
 
 // selectDeliveries runs when the peer's Hello has arrived. Positions are valid within one epoch.

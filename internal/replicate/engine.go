@@ -50,8 +50,6 @@ type Tuning struct {
 	InlineListBytes int
 	// DisabledCapabilities are not announced, as on a node of an earlier version.
 	DisabledCapabilities protocol.Capabilities
-	// RequiredCapabilities are those without which a peer is refused. This version needs none.
-	RequiredCapabilities protocol.Capabilities
 	// CountIdleProcessors lets the scheduler adapt to the load. It is nil in deterministic tests.
 	CountIdleProcessors func() int
 	// CountEvent may be nil.

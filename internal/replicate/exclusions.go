@@ -16,14 +16,6 @@ type exclusionFilter struct {
 	ids, selectedIDs []string
 }
 
-// getExclusionLimit returns the length at which the peer takes the list of a report for truncated.
-func (s *session) getExclusionLimit() int {
-	if s.hasCapability(protocol.CapabilityLongExclusions) {
-		return protocol.MaxExclusions
-	}
-	return protocol.MaxReportedDeferred
-}
-
 // limitExclusions shortens a long list to the documents that the peer may hold. If that is still too long, the result covers nothing.
 func (a *acknowledger) limitExclusions(replicas protocol.Replicas) protocol.Replicas {
 	filter := &a.exclusionFilter
@@ -40,7 +32,7 @@ func (a *acknowledger) limitExclusions(replicas protocol.Replicas) protocol.Repl
 	}
 	replicas.Excluded = filter.selectedIDs
 	isShortSession := a.isResumed && time.Since(a.startTime) < longReportDelay
-	if count := len(replicas.Excluded); count >= a.getExclusionLimit() || isShortSession && count >= protocol.MaxReportedDeferred {
+	if count := len(replicas.Excluded); count >= protocol.MaxExclusions || isShortSession && count >= protocol.MaxReportedDeferred {
 		return protocol.Replicas{}
 	}
 	return replicas

@@ -97,7 +97,7 @@ func (s *session) acceptHello(ctx context.Context, message protocol.Message, pro
 	if !ok || len(peer.Epochs) == 0 || peer.GetCurrentEpochID() == 0 {
 		return fmt.Errorf("%w: the first message must be a Hello with an epoch", protocol.ErrMalformed)
 	}
-	if err := peer.Capabilities.Require(s.engine.tuning.RequiredCapabilities); err != nil {
+	if err := peer.Capabilities.CheckRequired(); err != nil {
 		return err
 	}
 	if peer.GetCurrentEpochID() == s.local.GetCurrentEpochID()^s.filterKey {
@@ -120,12 +120,8 @@ func (s *session) acceptHello(ctx context.Context, message protocol.Message, pro
 			return err
 		}
 	}
-	if s.pullsWithFilter() {
-		err := peer.Capabilities.Require(protocol.CapabilityFilter)
-		if err == nil && s.channelLists == nil {
-			err = tryEnqueue(s.outbox, &s.documentFilter.message)
-		}
-		if err != nil {
+	if s.pullsWithFilter() && s.channelLists == nil {
+		if err := tryEnqueue(s.outbox, &s.documentFilter.message); err != nil {
 			return err
 		}
 	}
@@ -155,14 +151,12 @@ func (s *session) answerHello(ctx context.Context, proposal *protocol.Proposal) 
 	local.Sends, local.Receives = peer.Receives, peer.Sends
 	local.Continuous, local.Peer = peer.Continuous, peer.Peer
 	local.SentChannels = restrictChannels(peer.RequestedChannels, s.options.Handle.Access())
-	if peer.Role == local.Role && s.hasCapability(protocol.CapabilityRecovery) {
+	if peer.Role == local.Role {
 		local.Coverage = s.options.Coverage
 	}
-	// A new tablet must work behind such a server, and one of 0.3.0 or earlier would wait for it.
-	isNewTablet := peer.Role == tabletRole && peer.DocumentCount == 0 && !s.hasCapability(protocol.CapabilitySendTimes)
-	if local.Coverage == nil && s.options.MayLackDocuments && s.hasCapability(protocol.CapabilityRecovery) && !isNewTablet {
+	if local.Coverage == nil && s.options.MayLackDocuments {
 		local.Coverage = &protocol.Coverage{}
-		if peer.Role == tabletRole && s.hasCapability(protocol.CapabilityUnrecoveredHashes) {
+		if peer.Role == tabletRole {
 			local.UnrecoveredHashes = s.database.ListUnrecoveredHashes()
 			if s.options.MayLackAnyDocument || len(local.UnrecoveredHashes) > protocol.MaxUnrecoveredHashes {
 				local.UnrecoveredHashes = []uint64{store.AnyIDHash}
@@ -182,12 +176,12 @@ func (s *session) answerHello(ctx context.Context, proposal *protocol.Proposal) 
 	s.startNotices()
 	hello := *local
 	// Repeating a long list could use up a short connection.
-	s.isResumed = peer.Resumed && s.canResume()
+	s.isResumed = peer.Resumed
 	if s.isResumed && len(hello.SentChannels) > 0 && slices.Equal(hello.SentChannels, peer.RequestedChannels) {
 		hello.SendsRequested, hello.SentChannels = true, []string{}
 	}
 	sent := &hello
-	if s.isResumed && s.hasCapability(protocol.CapabilityChannelDigest) {
+	if s.isResumed {
 		if sent, err = s.abbreviateHello(sent); err != nil {
 			return err
 		}
@@ -199,7 +193,7 @@ func (s *session) answerHello(ctx context.Context, proposal *protocol.Proposal) 
 }
 
 // hasCapability tells whether both sides announced capability. The session must be established.
-func (s *session) hasCapability(capability protocol.Capabilities) bool {
+func (s *session) hasCapability(capability protocol.Capabilities) bool { //nolint:unused,nolintlint // For protocol.CapabilityVersion5.
 	return (s.local.Capabilities & s.peer.Capabilities).Has(capability)
 }
 

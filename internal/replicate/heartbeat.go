@@ -16,7 +16,7 @@ const (
 	mediumHeartbeatInterval = 4 * time.Second
 	longHeartbeatInterval   = 20 * time.Second
 
-	// Under CapabilityHeartbeats, a server is silent for at most answerDelay while a frame arrives
+	// A server is silent for at most answerDelay while a frame arrives
 	// or awaits its answer, however busy it is.
 	answerDelay = 500 * time.Millisecond
 
@@ -26,21 +26,21 @@ const (
 	maxReconnectWindow = 20 * time.Second
 )
 
-// catchUpHeartbeats replaces the short interval under CapabilityHeartbeats. It doubles with each
+// catchUpHeartbeats replaces a server's short interval. It doubles with each
 // consecutive heartbeat, so a session that waits long in a server's queue costs few.
 var catchUpHeartbeats = backoff.Backoff{Min: 250 * time.Millisecond, Max: shortHeartbeatInterval}
 
 // heartbeatSchedule is the longest silence of one side. Both sides derive it from the same frames.
 type heartbeatSchedule struct {
 	interval time.Duration
-	// isPrompt tells that the side is a server under CapabilityHeartbeats.
-	isPrompt bool
+	// isServer tells that the side is a server, and that the handshake is complete.
+	isServer bool
 	// runLength is the number of heartbeats since its last other frame.
 	runLength int
 }
 
 func (s *heartbeatSchedule) computeInterval() time.Duration {
-	if s.isPrompt && s.interval <= shortHeartbeatInterval {
+	if s.isServer && s.interval <= shortHeartbeatInterval {
 		return catchUpHeartbeats.ComputeDelay(s.runLength)
 	}
 	return s.interval
@@ -92,7 +92,7 @@ func (h *heartbeater) computeDueTime() time.Time {
 	}
 	due := h.writeTime.Add(h.computeInterval())
 	for _, startTime := range [...]time.Time{h.frameTime, h.requestTime} {
-		if h.isPrompt && !startTime.IsZero() {
+		if h.isServer && !startTime.IsZero() {
 			due = selectEarlier(due, selectLater(startTime, h.writeTime).Add(answerDelay))
 		}
 	}
@@ -119,13 +119,13 @@ func (h *heartbeater) recordMessage(message protocol.Message) {
 func (h *heartbeater) takeDueHeartbeat(window time.Duration) *protocol.Heartbeat {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	isWindowStale := h.isPrompt && h.interval > shortHeartbeatInterval && window > max(2*h.announcedWindow, minBackoff)
+	isWindowStale := h.isServer && h.interval > shortHeartbeatInterval && window > max(2*h.announcedWindow, minBackoff)
 	if h.timer == nil || time.Now().Before(h.computeDueTime()) && !isWindowStale {
 		return nil
 	}
 	heartbeat := &protocol.Heartbeat{IntervalSeconds: uint64(h.requestedInterval / time.Second)}
 	h.requestedInterval = 0
-	if h.isPrompt && window > minBackoff {
+	if h.isServer && window > minBackoff {
 		h.announcedWindow, heartbeat.ReconnectMilliseconds = window, uint64(window.Milliseconds())
 	}
 	return heartbeat
@@ -166,11 +166,10 @@ func (h *heartbeater) stop() {
 
 // negotiateHeartbeats follows the peer's Hello.
 func (s *session) negotiateHeartbeats() {
-	isPrompt := s.hasCapability(protocol.CapabilityHeartbeats)
 	if h := &s.connection.heartbeater; !s.isClient {
-		h.update(func() { h.heartbeatSchedule = heartbeatSchedule{interval: shortHeartbeatInterval, isPrompt: isPrompt} })
+		h.update(func() { h.heartbeatSchedule = heartbeatSchedule{interval: shortHeartbeatInterval, isServer: true} })
 	} else if m := s.connection.monitor; m != nil {
-		m.update(func() { m.heartbeatSchedule = heartbeatSchedule{interval: shortHeartbeatInterval, isPrompt: isPrompt} })
+		m.update(func() { m.heartbeatSchedule = heartbeatSchedule{interval: shortHeartbeatInterval, isServer: true} })
 	}
 }
 

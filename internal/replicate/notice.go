@@ -35,7 +35,7 @@ type StatusCallbacks struct {
 }
 
 func (s *session) startNotices() {
-	if s.options.StartNotices != nil && s.hasCapability(protocol.CapabilityNotices) {
+	if s.options.StartNotices != nil {
 		s.options.StartNotices(s.peer, func(notice *protocol.Notice) error { return tryEnqueue(s.outbox, notice) })
 	}
 }
@@ -53,7 +53,7 @@ func (s *session) reportUnconfirmedRemovals(replies []protocol.Document) {
 }
 
 func (s *session) handleNotice(m *protocol.Notice) error {
-	if !s.isClient || !s.hasCapability(protocol.CapabilityNotices) {
+	if !s.isClient {
 		return newUnexpectedError(m)
 	}
 	if err := s.resolveWritableHashes(m); err != nil {

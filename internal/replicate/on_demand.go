@@ -18,13 +18,11 @@ var (
 
 const (
 	reasonSeekingContent = "the sender has not downloaded it, and the receiver is still asking other nodes for the content of"
-	// reasonNoContent is what a receiver of release 0.3.0 says instead.
-	reasonNoContent = "neither the sender nor the receiver has the content of"
 )
 
 // LacksContent tells whether the receiver has deferred the document for content that another server may have.
 func (s Deferral) LacksContent() bool {
-	return strings.Contains(s.Reason, reasonSeekingContent) || strings.Contains(s.Reason, reasonNoContent)
+	return strings.Contains(s.Reason, reasonSeekingContent)
 }
 
 // IsPending tells that the document waits for its transfer, free space, the end of a pause or a search, and is not refused.

@@ -36,8 +36,6 @@ type Options struct {
 	OnProgress func(Progress)
 	// GetReplicas tells which states the hubs hold, which permits the peer to drop them.
 	GetReplicas func() protocol.Replicas
-	// GetHighestReplicas, if it is not nil, returns the highest result that GetReplicas has had.
-	GetHighestReplicas func() protocol.Replicas
 	// AreAttachmentsPaused, if it is not nil and returns true, defers every document that needs content to move.
 	AreAttachmentsPaused func() bool
 	StatusCallbacks
@@ -51,12 +49,12 @@ type ClientOptions struct {
 	Push, Pull, Continuous bool
 	// PushChannels and PullChannels filter a direction; nil selects everything.
 	PushChannels, PullChannels []string
-	// Filter, if not nil, restricts the one direction of an ad hoc session. A pull then needs protocol.CapabilityFilter.
+	// Filter, if not nil, restricts the one direction of an ad hoc session.
 	Filter *DocumentFilter
 	// Linked tells that the server is a configured upstream or peer of the database, whose
 	// subscription must be within PullChannels. Only such a server can make this node drop documents.
 	Linked bool
-	// OnDemand merges leaves without their attachments, if the server has protocol.CapabilityOnDemand. It needs Linked.
+	// OnDemand merges leaves without their attachments. It needs Linked.
 	OnDemand bool
 	// Peer tells that the server is another hub.
 	Peer bool

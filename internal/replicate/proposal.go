@@ -59,7 +59,7 @@ func (s *session) prepareClient(ctx context.Context, serverName string) (err err
 			return err
 		}
 	}
-	if !s.options.Pull || s.options.Peer || s.pullsWithFilter() || !s.local.Capabilities.Has(protocol.CapabilityChanges) {
+	if !s.options.Pull || s.options.Peer || s.pullsWithFilter() {
 		return nil
 	}
 	p := &proposal{sources: sourceList{key: formatKey(sourcesPrefix+getNamespace(s.options.Handle.Access()), xxh3.HashString(serverName)^s.filterKey)}}
@@ -133,7 +133,7 @@ func (s *session) buildEarlyData(ctx context.Context, serverName string) (data t
 			return data, err
 		}
 	}
-	if s.isResumed && s.local.Capabilities.Has(protocol.CapabilityChannelDigest) && !s.server.needsChannelLists {
+	if s.isResumed {
 		if s.clientHello, err = s.abbreviateHello(s.local); err != nil {
 			return data, err
 		}
@@ -142,12 +142,8 @@ func (s *session) buildEarlyData(ctx context.Context, serverName string) (data t
 	return data, err
 }
 
-// selectCheckpoint returns the receiver's checkpoint, and the request for pushed pages if the peer can serve one.
+// selectCheckpoint returns the receiver's checkpoint, and the request for pushed pages.
 func (s *session) selectCheckpoint() (c *checkpoint, request *protocol.PushRequest, err error) {
-	if !s.hasCapability(protocol.CapabilityChanges) {
-		c, err = s.loadCheckpoint()
-		return c, nil, err
-	}
 	request, index := new(protocol.PushRequest), -1
 	if p := s.proposal; p != nil {
 		*request, index = p.message.Request, p.message.Select(s.peer.Epochs)
@@ -169,7 +165,7 @@ func (s *session) selectCheckpoint() (c *checkpoint, request *protocol.PushReque
 
 // acceptProposal returns the Subscribe that the client's Proposal stands for on this server, or nil.
 func (s *session) acceptProposal(m *protocol.Proposal) *protocol.Subscribe {
-	if m == nil || !s.peer.Receives || !s.hasCapability(protocol.CapabilityChanges) {
+	if m == nil || !s.peer.Receives {
 		return nil
 	}
 	if index := m.Select(s.local.Epochs); index >= 0 {

@@ -105,7 +105,7 @@ func (r *reader) dispatchSegments(ctx context.Context) error {
 }
 
 func (r *reader) queueReceipt() {
-	if byteCount := r.connection.bytesRead.Load(); r.canResume() && byteCount-r.confirmedBytes >= int64(r.getTransferLimits().receiptBytes) {
+	if byteCount := r.connection.bytesRead.Load(); byteCount-r.confirmedBytes >= int64(r.getTransferLimits().receiptBytes) {
 		r.confirmedBytes = byteCount
 		r.unsentReceipt.Store(byteCount)
 		r.senderWake.Wake()

@@ -34,12 +34,12 @@ type acknowledger struct {
 	exclusionFilter exclusionFilter
 }
 
-// listChangedRefusals returns a list longer than the base protocol permits, once after each change.
+// listChangedRefusals returns a list longer than protocol.MaxReportedDeferred, once after each change.
 // A peer needs every ID to tell its own clients. A resumed session has no room for it.
 func (a *acknowledger) listChangedRefusals(isSettled bool) []protocol.Deferral {
 	if len(a.checkpoint.deferred) <= protocol.MaxReportedDeferred {
 		a.sentRefusals = nil
-	} else if isSettled && !a.isResumed && a.hasCapability(protocol.CapabilityNotices) {
+	} else if isSettled && !a.isResumed {
 		if entries := protocol.TruncateRefusals(a.checkpoint.listDeferred(a.peer.GetRefusalLimit())); !slices.Equal(entries, a.sentRefusals) {
 			a.sentRefusals = entries
 			return entries
@@ -69,14 +69,12 @@ func (a *acknowledger) acknowledge(settled bool, delivery *protocol.Delivery) er
 	message.Settled = settled
 	message.Deferred = a.listReportedDeferred(settled)
 	message.DeferredCount = uint64(a.checkpoint.countDeferred())
-	if settled && uint64(len(message.Deferred)) < message.DeferredCount && a.hasCapability(protocol.CapabilityPendingCounts) {
+	if settled && uint64(len(message.Deferred)) < message.DeferredCount {
 		message.PendingCount = new(uint64(a.checkpoint.countPending()))
 	}
 	message.HasRanges = a.sendsRanges() && a.checkpoint.unlistedCount == 0
 	a.addReplicaReport(&message)
-	if a.hasCapability(protocol.CapabilityDelivery) {
-		message.Delivery = delivery
-	}
+	message.Delivery = delivery
 	if hasDelivered {
 		a.deliveredThrough = delivery.Through
 	}
@@ -130,9 +128,6 @@ const (
 
 // addReplicaReport completes a new acknowledgement. A tablet has no clients, and needs a report only to evict attachments.
 func (a *acknowledger) addReplicaReport(message *protocol.Acknowledgement) {
-	if !a.hasCapability(protocol.CapabilityReplicas) {
-		return
-	}
 	message.FeedComplete = a.checkpoint.feedComplete
 	isClientOfServer := a.options.GetReplicas != nil && !a.local.Peer && (a.peer.Role != tabletRole || a.peer.HasOnDemandNodes)
 	if (isClientOfServer || a.isBetweenFullReplicas()) && a.peer.ReplicaID != 0 {
@@ -149,7 +144,7 @@ func (a *acknowledger) buildReport(storedSequence uint64, delay time.Duration) *
 	a.replicaLoss.follow(a.database.WatchReplicaLoss(), a.receiverWake.Wake)
 	report := &protocol.ReplicaReport{StoredSequence: storedSequence}
 	if a.isBetweenFullReplicas() {
-		report.StoredSequence, report.Replicas.Excluded = 0, a.database.ListDamagedDocuments(a.getExclusionLimit())
+		report.StoredSequence, report.Replicas.Excluded = 0, a.database.ListDamagedDocuments(protocol.MaxExclusions)
 	} else {
 		report.Replicas = a.limitExclusions(a.options.GetReplicas())
 	}
@@ -157,20 +152,7 @@ func (a *acknowledger) buildReport(storedSequence uint64, delay time.Duration) *
 	if report.Replicas.Sequence < report.StoredSequence || len(report.Replicas.Excluded) > 0 {
 		a.reportTimer = time.After(delay)
 	}
-	if a.isWithdrawalIgnored(report.Replicas.Sequence) {
-		// Such a tablet does store a report of a single copy, and evicts nothing on it.
-		report.Replicas, a.reportTimer = protocol.Replicas{Sequence: storedSequence, IsSingleCopy: true}, time.After(delay)
-	}
 	return report
-}
-
-// isWithdrawalIgnored reports whether sequence is below an earlier report, which the peer would keep because it is a tablet of 0.3.0.
-// A depot of 0.3.0 keeps it too, but would confirm its clients' removals on a report of a single copy.
-func (a *acknowledger) isWithdrawalIgnored(sequence uint64) bool {
-	if a.peer.Role != tabletRole || a.hasCapability(protocol.CapabilityLongExclusions) || a.options.GetHighestReplicas == nil {
-		return false
-	}
-	return sequence < max(1, a.options.GetHighestReplicas().Sequence)
 }
 
 // repeatReport sends the last acknowledgement again if the Replicas have changed.

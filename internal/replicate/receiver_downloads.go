@@ -114,7 +114,7 @@ func (m *downloadManager) fetchState(id string, haveSet []byte, length int64) {
 
 // deferTransfer keeps a reply that lacks attachments or bodies.
 func (m *downloadManager) deferTransfer(incoming *store.Incoming, haveSet []byte, result *store.MergeResult) {
-	if len(result.MissingBodies) > 0 && m.canResume() {
+	if len(result.MissingBodies) > 0 {
 		m.fetchState(incoming.ID, haveSet, store.MaxTransferBodyBytes) // A staged transfer has room for more bodies.
 	} else if d := m.startDownload(incoming.ID); d != nil {
 		d.failure = m.staging.stageTransfer(incoming)

@@ -54,7 +54,7 @@ func getFetchWindow(stream uint64) int {
 	return 8
 }
 
-// fetch is for a staged transfer, for revisions in stream 0, or else for an attachment.
+// fetch is for a staged transfer or for an attachment.
 type fetch struct {
 	download       *download
 	stream         uint64
@@ -97,9 +97,7 @@ func (q *fetchQueue) requeueFetchesAfter(finished *fetch) {
 }
 
 func (q *fetchQueue) queueFetch(f *fetch, length int64) {
-	if q.canResume() {
-		f.stream = min(smallStream+uint64(bits.Len64(uint64(length)>>13)+2)/3, protocol.StreamCount-1)
-	}
+	f.stream = min(smallStream+uint64(bits.Len64(uint64(length)>>13)+2)/3, protocol.StreamCount-1)
 	f.download.fetchCount++
 	q.setRemainingBytes(f, length)
 	q.streams[f.stream].queued = append(q.streams[f.stream].queued, f)
@@ -156,9 +154,7 @@ func (q *fetchQueue) buildFetch(f *fetch) *protocol.Fetch {
 	case len(f.revisions) == 0:
 		if sought := f.download.sought; sought != nil {
 			f.upload, f.failure = q.options.Handle.ResumeSearchDownload(*sought)
-			if f.stream != 0 && q.hasCapability(protocol.CapabilitySoughtLength) {
-				message.SoughtLength = uint64(sought.Length)
-			}
+			message.SoughtLength = uint64(sought.Length)
 		} else {
 			f.upload, f.failure = q.options.Handle.ResumeDownload(f.download.id, f.attachment)
 		}
@@ -174,7 +170,7 @@ func (q *fetchQueue) buildFetch(f *fetch) *protocol.Fetch {
 func (q *fetchQueue) handleChunk(ctx context.Context, chunk *protocol.Chunk) error {
 	defer q.engine.framer.RecycleChunk(chunk)
 	stream := &q.streams[chunk.Stream]
-	if len(stream.active) == 0 || len(chunk.Bodies) > len(stream.active[0].revisions) {
+	if len(stream.active) == 0 || len(chunk.Bodies) > 0 {
 		return fmt.Errorf("%w: a chunk that was not requested", protocol.ErrMalformed)
 	}
 	f := stream.active[0]
@@ -189,7 +185,6 @@ func (q *fetchQueue) handleChunk(ctx context.Context, chunk *protocol.Chunk) err
 			q.setRemainingBytes(f, max(0, f.remainingBytes-int64(len(chunk.Data))))
 		}
 	}
-	f.revisions = f.revisions[len(chunk.Bodies):]
 	if !chunk.Last {
 		return nil
 	}
@@ -258,8 +253,6 @@ func (q *fetchQueue) storeChunk(ctx context.Context, f *fetch, chunk *protocol.C
 		return convertChunkFailure(chunk.Failure)
 	case f.stagedTransfer != nil:
 		return q.storeStagedTransferChunk(ctx, f, chunk)
-	case f.upload == nil:
-		return q.stageBodies(f.download.id, f.revisions, chunk.Bodies)
 	}
 	if _, err := f.upload.Write(chunk.Data); err != nil {
 		return err
@@ -336,9 +329,7 @@ func (q *fetchQueue) queueBodyFetch(d *download) {
 	}
 	f, length := &fetch{download: d, revisions: d.missingBodies[:count:count]}, max(store.MaxTransferBodyBytes, len(d.missingBodies)*documentWorkBytes)
 	d.missingBodies = d.missingBodies[count:]
-	if q.canResume() {
-		f.stagedTransfer = q.staging.openStagedTransfer(d.id, bodiesItemName)
-	}
+	f.stagedTransfer = q.staging.openStagedTransfer(d.id, bodiesItemName)
 	q.queueFetch(f, int64(length))
 }
 

@@ -279,7 +279,7 @@ func (r *pageReceiver) handleOffers(ctx context.Context, page *protocol.Offers) 
 	}
 	r.checkpoint.hasNewContent = r.checkpoint.hasNewContent || len(page.Offers) > 0
 	r.unofferedCount = min(page.RemainingCount, math.MaxInt32)
-	r.hasTotal = r.hasTotal || page.Complete || page.RemainingCount > 0 || !r.canResume() || r.local.Peer
+	r.hasTotal = r.hasTotal || page.Complete || page.RemainingCount > 0 || r.local.Peer
 	items, err := r.requests.selectRequestItems(ctx, page.Offers)
 	if err != nil {
 		return err

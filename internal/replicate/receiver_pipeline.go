@@ -6,7 +6,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -131,7 +130,7 @@ func (p *mergePipeline) finishMerges() (err error) {
 // toleratesFullDisk tells that the session continues on this node's full disk, so that the other direction
 // progresses. Any other client tries its next server only if its session fails.
 func (s *session) toleratesFullDisk() bool {
-	return s.isClient || s.peer.ReplicaID != 0 && s.hasCapability(protocol.CapabilitySpaceDeferrals)
+	return s.isClient || s.peer.ReplicaID != 0
 }
 
 // mergeBatch defers every document of a client's batch that does not fit on the disk.
@@ -146,17 +145,15 @@ func (s *session) mergeBatch(batch store.MergeBatch) ([]store.MergeResult, error
 func (s *session) newMergeBatch() store.MergeBatch {
 	return store.MergeBatch{
 		Origin: s.options.Handle.Access().DeriveOrigin(s.peer.GetCurrentEpochID()), FromUpstream: s.hasUpstreamPeer(),
-		RequiresFingerprints: s.hasCapability(protocol.CapabilityFingerprints),
-		LeavesAttachments:    s.options.OnDemand && s.hasCapability(protocol.CapabilityOnDemand),
+		RequiresFingerprints: true,
+		LeavesAttachments:    s.options.OnDemand,
 		FromDepot:            s.peer.Role == depotRole,
 		FromHub:              s.peer.Role == "hub",
 		FromTablet:           s.peer.Role == tabletRole,
-		FromOldDevice:        s.peer.Role == tabletRole && !s.peer.Capabilities.Has(protocol.CapabilityChanges),
-		FromOldServer:        s.peer.Role != tabletRole && !s.peer.Capabilities.Has(protocol.CapabilityChanges),
 	}
 }
 
 // requiresFingerprints tells that this node is a hub or the peer's server, which must recognize every id that the peer has pruned: the peer may drop the document or lose its disk.
 func (s *session) requiresFingerprints() bool {
-	return (s.local.Role == "hub" || s.local.Role == depotRole && !s.hasUpstreamPeer()) && s.hasCapability(protocol.CapabilityFingerprints)
+	return (s.local.Role == "hub" || s.local.Role == depotRole && !s.hasUpstreamPeer())
 }

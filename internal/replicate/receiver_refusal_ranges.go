@@ -17,11 +17,11 @@ const rangeInterval = 250 * time.Millisecond
 // receivesRefusalRanges tells that this node is a depot whose continuous session gets its refusals in ranges.
 func (s *session) receivesRefusalRanges() bool {
 	return s.isResumed && s.local.Continuous && s.local.Role == depotRole &&
-		s.getProgress().Push.refusedCount > protocol.MaxReportedDeferred && s.hasCapability(protocol.CapabilityRefusalRanges)
+		s.getProgress().Push.refusedCount > protocol.MaxReportedDeferred
 }
 
 func (a *acknowledger) sendsRanges() bool {
-	return a.isResumed && a.peer.Role == depotRole && a.hasCapability(protocol.CapabilityRefusalRanges)
+	return a.isResumed && a.peer.Role == depotRole
 }
 
 // planRanges follows a settled acknowledgement. Each session begins at another range, since it may not reach the last.

@@ -77,7 +77,7 @@ func (q *requestQueue) queueRequests(template pendingRequest, items []protocol.R
 		last.items, items = items, nil
 	}
 	for _, item := range items {
-		isFetched := len(item.HaveSet) > maxInlineHaveSetBytes && q.canResume()
+		isFetched := len(item.HaveSet) > maxInlineHaveSetBytes
 		if isFetched || last.isFetched || last.byteCount >= computeControlBytes(q.requestedBytes) {
 			last = addRequest()
 		}
@@ -226,12 +226,12 @@ func (q *requestQueue) awaitsReplies() bool {
 }
 
 // listRequestedIDs returns the documents whose replies are not merged. Each may be older than a removal that is offered now.
-// A value of true marks an unanswered retry, which also answers an offer that has arrived: a sender with
-// CapabilityChanges scans only while no reply is queued, so it reads that reply after the scan.
+// A value of true marks an unanswered retry, which also answers an offer that has arrived: a sender
+// scans only while no reply is queued, so it reads that reply after the scan.
 func (q *requestQueue) listRequestedIDs() map[string]bool {
 	ids := make(map[string]bool)
 	for _, request := range q.pending {
-		isRetry := request.page == nil && request.awaitsReplies() && q.hasCapability(protocol.CapabilityChanges)
+		isRetry := request.page == nil && request.awaitsReplies()
 		for index := request.mergedCount; index < len(request.items); index++ {
 			id := request.items[index].ID
 			ids[id] = ids[id] || isRetry && index >= request.answeredCount

@@ -27,8 +27,8 @@ func (s *session) encodeRemoval(documentID string, transfer *store.Transfer) pro
 	}
 	return protocol.Document{
 		Kind: protocol.KindRemoval, VersionVector: removal.VersionVector, Channels: removal.Channels, Confirmed: removal.Confirmed, Sequence: transfer.Sequence,
-		Replicated:           removal.Confirmed && !removal.IsSingleCopy && s.hasCapability(protocol.CapabilityReplicas),
-		RequestsFingerprints: removal.RequestsFingerprints && s.hasCapability(protocol.CapabilityFingerprints),
+		Replicated:           removal.Confirmed && !removal.IsSingleCopy,
+		RequestsFingerprints: removal.RequestsFingerprints,
 	}
 }
 
@@ -39,10 +39,10 @@ func followsDiscards(client *protocol.Hello) bool {
 
 // canReportDiscard tells whether the peer acts on Document.Discarded.
 func (s *session) canReportDiscard() bool {
-	return !s.isClient && followsDiscards(s.peer) && s.hasCapability(protocol.CapabilityReplicas)
+	return !s.isClient && followsDiscards(s.peer)
 }
 
-// decodeRemoval takes a confirmation in the base protocol for a single copy: it may have counted a depot.
+// decodeRemoval takes a confirmation without Document.Replicated for a single copy.
 func (s *session) decodeRemoval(document *protocol.Document) *store.Removal {
 	// The document may have moved into a subscribed channel that the peer lacks.
 	progress := s.getProgress()

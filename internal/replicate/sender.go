@@ -158,7 +158,7 @@ func (s *sender) runStep(ctx context.Context) error {
 
 // forwardMessage writes a message of the receiver.
 func (s *sender) forwardMessage(message protocol.Message) error {
-	if acknowledgement, isAcknowledgement := message.(*protocol.Acknowledgement); isAcknowledgement && s.canResume() {
+	if acknowledgement, isAcknowledgement := message.(*protocol.Acknowledgement); isAcknowledgement {
 		acknowledgement.Counts = new(s.getPullCounts())
 	}
 	return s.connection.writeMessage(message)
@@ -222,9 +222,6 @@ func (s *sender) advanceClient() (advanced bool, err error) {
 func (s *sender) handleMessage(ctx context.Context, message protocol.Message) error {
 	switch m := message.(type) {
 	case *protocol.Subscribe:
-		if m.Push != nil && !s.hasCapability(protocol.CapabilityChanges) {
-			return newUnexpectedError(m)
-		}
 		s.feed.handleSubscribe(m)
 		s.editPusher.selectStages()
 		return nil
@@ -245,7 +242,7 @@ func (s *sender) handleAcknowledgement(m *protocol.Acknowledgement) error {
 	if s.pages.acknowledgement.PageCount < s.pages.firstCompletePage && s.pages.firstCompletePage <= m.PageCount {
 		s.recordFeedEnd()
 	}
-	if s.pages.acknowledgement.PageCount < min(m.PageCount, s.pages.lastOfferingPage) && (s.canResume() || m.DeferredCount <= protocol.MaxStoredDeferred) {
+	if s.pages.acknowledgement.PageCount < min(m.PageCount, s.pages.lastOfferingPage) {
 		s.hasAdvanced.Store(true)
 	}
 	s.releaseAcknowledgedContent(m)
@@ -300,7 +297,7 @@ func (s *sender) sendDocuments(ctx context.Context) error {
 		return err
 	}
 	s.writer.chunkCredit = min(s.writer.chunkCredit, 0) + len(next.frame.Data)/documentWeight
-	return s.writer.writeBulkFrame(next.frame, s.isResumed && s.canResume())
+	return s.writer.writeBulkFrame(next.frame, s.isResumed)
 }
 
 // hasUnsentPage includes queued segments, which a page of offers must not overtake.

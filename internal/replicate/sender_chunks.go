@@ -48,6 +48,9 @@ func measureFetch(m *protocol.Fetch) int64 {
 }
 
 func (s *fetchServer) handleFetch(m *protocol.Fetch) error {
+	if m.Stream == 0 {
+		return newUnexpectedError(m)
+	}
 	if len(s.streams[m.Stream]) >= getFetchWindow(m.Stream) {
 		return errWindow
 	}
@@ -104,21 +107,13 @@ func (s *fetchServer) sendChunk(ctx context.Context, stream uint64) error {
 	if stream != smallStream {
 		s.lastStream, s.writer.chunkCredit = stream, max(0, s.writer.chunkCredit)-len(frame.Data)
 	}
-	if stream == 0 && chunk.Failure == "" {
-		s.hasAdvanced.Store(true) // A peer without CapabilityResume sends no receipt.
-	}
-	return s.writer.writeBulkFrame(frame, s.canResume())
+	return s.writer.writeBulkFrame(frame, true)
 }
 
 func (s *fetchServer) readChunk(f *outgoingFetch, chunk *protocol.Chunk, buffer *protocol.Buffer) (err error) {
 	switch {
 	case !f.IsState && len(f.Revisions) == 0:
 		return s.readAttachmentChunk(f, chunk, buffer)
-	case f.Stream == 0:
-		chunk.Bodies, err = s.readBodies(f.Fetch, buffer, s.writer.computeChunkBytes())
-		f.Revisions = f.Revisions[len(chunk.Bodies):]
-		chunk.Last = len(f.Revisions) == 0 || len(chunk.Bodies) == 0
-		return err
 	case f.stagedTransfer == nil:
 		if err := s.openStagedTransfer(f, chunk); err != nil || chunk.NeedsHaveSet {
 			chunk.Last = true

@@ -45,14 +45,11 @@ func (s *session) getScope() []string {
 	return nil
 }
 
-// getPeerHandle returns the handle that merges the peer's states and reads those for it. It tells the store of an earlier release.
+// getPeerHandle returns the handle that merges the peer's states and reads those for it.
 func (s *session) getPeerHandle() *store.Handle {
 	handle := s.options.Handle
 	if s.options.MayLackDocuments && s.servesSubscriber() {
 		handle = handle.WithoutUnrecovered()
-	}
-	if !s.peer.Capabilities.Has(protocol.CapabilityFilter) { // The first capability that release 0.3.0 lacks.
-		return handle.WithEarlierReleaseSender()
 	}
 	return handle
 }
@@ -112,7 +109,7 @@ func (e *documentEncoder) readDocuments(batch *documentBatch, requests []store.T
 func (s *session) encodeSegments(messages []protocol.Message, sent [][]SentDocument, level protocol.Level, mayShareStream bool) (frames []queuedFrame, err error) {
 	framer := &s.engine.framer
 	frame, ends := framer.GetBuffer(), []int(nil)
-	if mayShareStream && s.canResume() && s.connection.compress && (len(messages) > 1 || level == protocol.LevelDense) {
+	if mayShareStream && s.connection.compress && (len(messages) > 1 || level == protocol.LevelDense) {
 		frame.Data, ends, err = framer.AppendSegments(frame.Data, messages, level)
 	} else {
 		for index := 0; index < len(messages) && err == nil; index++ {

@@ -29,8 +29,6 @@ type feedScanner struct {
 	cursors []store.Cursor
 	handle  *store.Handle
 	watcher *store.Follower
-	// finalPosition, unless 0, stands for the end of the feed; see findFinalPosition.
-	finalPosition uint64
 	// scanNeeded tells that the feed may hold entries after cursors.
 	scanNeeded bool
 	// scanTimer, if not nil, sets scanNeeded when the scan limiter's delay after scanTime has passed.
@@ -66,7 +64,7 @@ func (f *feedScanner) handleSubscribe(m *protocol.Subscribe) {
 		origin := f.options.Handle.Access().DeriveOrigin(epoch.ID)
 		f.peerOrigins, f.amendedOrigins = append(f.peerOrigins, origin), append(f.amendedOrigins, store.DeriveAmendedOrigin(origin))
 	}
-	f.handle, f.finalPosition = f.options.Handle, f.findFinalPosition(f.cursors)
+	f.handle = f.options.Handle
 	if omitsPastRemovals(f.peer, f.cursors) {
 		f.handle = f.handle.WithoutPastRemovals(f.peer.GetCurrentEpochID())
 	}
@@ -125,13 +123,6 @@ func (f *feedScanner) extendPage(ctx context.Context, page *outgoingPage) error 
 		return err
 	}
 	page.isRecent = isRecent && len(page.entries) == 0
-	if !f.hasCapability(protocol.CapabilityCouchDBWinner) {
-		isChanged, err := f.database.DisambiguateWinners(scanned.Entries)
-		if err != nil {
-			return err
-		}
-		scanned.Complete = scanned.Complete && !isChanged
-	}
 	page.through, page.highWatermark, page.isComplete = scanned.Through, scanned.HighWatermark, scanned.Complete
 	if f.filter != nil {
 		page.highWatermark = max(page.highWatermark, f.filter.highWatermark)
@@ -206,7 +197,7 @@ func (f *feedScanner) selectDigest(entry *store.Entry) (digest uint64, isOffered
 	switch {
 	case f.peer.Subscribed && (entry.Departed || entry.Dropped):
 		return 0, true
-	case entry.IsRemovedBySingleCopy && f.offersRemovals() && !slices.Contains(f.peerOrigins, entry.Origin):
+	case entry.IsRemovedBySingleCopy && f.local.Subscribed && !slices.Contains(f.peerOrigins, entry.Origin):
 		return 0, true
 	case entry.Dropped:
 		return 0, f.canReportDiscard() && f.database.HasDiscarded(entry.ID)
@@ -263,9 +254,6 @@ func (f *feedScanner) countUnscannedOffers(ctx context.Context) error {
 
 // readNextPage is scanPage for f.cursors. A session that keeps up with the feed needs neither a slot nor the engine.
 func (f *feedScanner) readNextPage(ctx context.Context) (_ store.Page, isRecent bool, _ error) {
-	if f.finalPosition > 0 {
-		return store.Page{Through: f.finalPosition, HighWatermark: f.finalPosition, Complete: true}, false, nil
-	}
 	if f.watcher != nil {
 		if page, isTaken := f.watcher.TakePage(f.cursors, f.engine.tuning.PageOffers); isTaken {
 			advanceCursors(f.cursors, page.Through)

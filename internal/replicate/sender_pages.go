@@ -130,11 +130,9 @@ func (q *pageQueue) sendOffers() error {
 	for i := range entries {
 		message.Offers[i] = protocol.Offer{ID: entries[i].ID, Digest: entries[i].digest}
 	}
-	if q.canResume() {
-		message.RemainingCount = uint64(len(page.entries) + q.unscannedCount)
-		for i := 0; i < count && q.isResumed; i++ {
-			message.Sequences = append(message.Sequences, entries[i].Sequence)
-		}
+	message.RemainingCount = uint64(len(page.entries) + q.unscannedCount)
+	for i := 0; i < count && q.isResumed; i++ {
+		message.Sequences = append(message.Sequences, entries[i].Sequence)
 	}
 	q.unansweredPages, q.repliedSinceOffer = append(q.unansweredPages, entries), false
 	q.recordPage(count, message.Through, message.Complete)

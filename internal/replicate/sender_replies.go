@@ -54,7 +54,7 @@ func (q *replyQueue) handleRequest(ctx context.Context, m *protocol.Request) err
 func (q *replyQueue) queueReplies(ctx context.Context) error {
 	batch := q.encoder.newDocumentBatch(maxTransferBytes)
 	defer batch.releaseBuffers(&q.engine.framer)
-	if q.canResume() && q.connection.compress {
+	if q.connection.compress {
 		batch.inlineBytes = q.computeInlineBytes()
 	}
 	err := q.schedule(ctx, func() error {
@@ -63,7 +63,7 @@ func (q *replyQueue) queueReplies(ctx context.Context) error {
 		}
 		q.sentDocumentCount.Add(int64(len(batch.documents)))
 		messages, sent := batch.listSegments()
-		if !q.isResumed && (!q.canResume() || !q.connection.compress) {
+		if !q.isResumed && !q.connection.compress {
 			messages, sent = []protocol.Message{&protocol.Documents{Documents: batch.documents}}, [][]SentDocument{batch.sent}
 		}
 		frames, err := q.encodeSegments(messages, sent, protocol.LevelFast, !q.encoder.isInPushedBatch())

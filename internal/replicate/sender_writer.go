@@ -52,10 +52,7 @@ func (w *bulkWriter) writeBulkFrame(frame *protocol.Buffer, isConfirmed bool) er
 // computeChunkBytes follows the measured rate, because small chunks cost processor time.
 func (w *bulkWriter) computeChunkBytes() int {
 	limits := w.getTransferLimits()
-	size := limits.maxChunkBytes
-	if w.canResume() {
-		size = min(size, max(limits.minChunkBytes, w.window.confirmedBytes/16))
-	}
+	size := min(limits.maxChunkBytes, max(limits.minChunkBytes, w.window.confirmedBytes/16))
 	return min(size, max(1, w.engine.tuning.FrameBytes/2))
 }
 

@@ -71,9 +71,9 @@ func (m *silenceMonitor) computeSilence() silence {
 	if m.raw != nil {
 		s.startTime = selectLater(s.startTime, m.raw.GetArrivalTime())
 	}
-	// A server before 0.3.0 promises only its interval, and answers when its queue allows.
-	delay, interval := setUpDelay, max(m.interval, setUpDelay)
-	if m.isPrompt {
+	// Before its Hello, a server answers when its queue allows.
+	delay, interval := setUpDelay, setUpDelay
+	if m.isServer {
 		delay, interval = answerDelay, m.computeInterval()
 	}
 	s.dueTime = s.startTime.Add(interval)

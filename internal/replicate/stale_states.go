@@ -55,10 +55,6 @@ func (r *removalRepeater) answerStaleStates(merge *frameMerge) error {
 
 func (s *session) servesSubscriber() bool { return !s.isClient && s.peer.Subscribed }
 
-func (s *session) offersRemovals() bool {
-	return s.local.Subscribed && s.hasCapability(protocol.CapabilityRemovalOffers)
-}
-
 // disputeRemovals precedes the requests for offers, so that no checkpoint passes an unanswered removal.
 func (s *session) disputeRemovals(offers []protocol.Offer) error {
 	var ids []string

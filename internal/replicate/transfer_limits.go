@@ -2,8 +2,6 @@ package replicate
 
 import (
 	"time"
-
-	"github.com/portmere/coppice/internal/protocol"
 )
 
 // transferLimits holds the sizes that bound what an interruption loses. Neither side can know in advance how
@@ -38,8 +36,6 @@ func (s *session) getTransferLimits() transferLimits {
 	}
 	return transferLimits{segmentBytes: 32 << 10, segmentDivisor: 32, inlineBytes: 256 << 10, minChunkBytes: 16 << 10, maxChunkBytes: 128 << 10, windowBytes: 96 << 10, receiptBytes: 16 << 10}
 }
-
-func (s *session) canResume() bool { return s.hasCapability(protocol.CapabilityResume) }
 
 // computeControlBytes returns the size of a resumed session's next page or request. It grows with
 // completedBytes, the size of those that have served their purpose, so that a link which has

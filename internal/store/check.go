@@ -45,7 +45,7 @@ func (s *Store) checkInvariants(onDamagedDocument func(d *Database, id string)) 
 		for _, d := range databases {
 			c := checker{reader: snapshot.forDatabase(d), report: &report, onDamagedDocument: onDamagedDocument, blobs: make(map[[32]byte]struct{})}
 			var err error
-			if c.hasStaleHeaders, err = c.mayHaveStaleHeaders(); err != nil {
+			if c.hasStaleHeaders, err = c.isMigrationPending(staleHeaderKey); err != nil {
 				c.addProblem("format version", err)
 			}
 			c.checkDatabase()
@@ -68,7 +68,7 @@ type checker struct {
 	blobs             map[[32]byte]struct{}
 	counters          layout.Counters
 	onDamagedDocument func(d *Database, id string)
-	// hasStaleHeaders is set until rebuildStaleHeaders has finished.
+	// hasStaleHeaders is set until the migration of staleHeaderKey has finished.
 	hasStaleHeaders bool
 	// objectError is an unavailable object store, which is no damage. It ends the verification of attachments.
 	objectError error
@@ -234,7 +234,7 @@ func (c *checker) checkState(id string, h *layout.Header) error {
 	expected.Sequence = h.Sequence
 	expected.Flags |= h.Flags & layout.FlagRewritten
 	expected.AddLocalFlags(h.Flags)
-	if expected.Flags&^h.Flags&layout.FlagAmbiguousWinner != 0 { // format version 1, until rebuildStaleHeaders
+	if expected.Flags&^h.Flags&layout.FlagAmbiguousWinner != 0 { // format version 1, until rebuildStaleHeader
 		expected.Flags, expected.Winner = expected.Flags&^layout.FlagAmbiguousWinner, h.Winner
 	}
 	if !bytes.Equal(expected.AppendPointer(nil), h.AppendPointer(nil)) {

@@ -88,7 +88,7 @@ func (s *transferSource) findPlainRecord(r *reader, request *DeltaRequest) (stor
 		}
 		sequence = pointer.Sequence
 	}
-	if !s.isPlainRecord(&stored) || s.withholding.mayApply(request.ID) || s.handle.isWithheldAsUnrecovered(request.ID) {
+	if !s.isPlainRecord(&stored) || s.handle.isWithheldAsUnrecovered(request.ID) {
 		return layout.Record{}, 0, nil
 	}
 	return stored, sequence, nil

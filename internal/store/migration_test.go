@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -37,7 +38,7 @@ func TestOpenMigratesFormatVersion1(t *testing.T) {
 	f.put("a", "text")
 	f.revertToFormatVersion1()
 	f.reopen()
-	f.requireFormat("4", true)
+	f.requireFormat("5", true)
 	requireEqual(t, "leaf count", len(f.getLeaves("a")), 1)
 }
 
@@ -75,7 +76,7 @@ func TestPowerLossDuringMigration(t *testing.T) {
 	}) {
 		t.Run(fmt.Sprint(index), func(t *testing.T) {
 			f := openFixture(t, Options{FS: disk})
-			f.requireFormat("4", true)
+			f.requireFormat("5", true)
 			f.requireIntactContent(expected)
 		})
 	}
@@ -93,8 +94,52 @@ func TestMigrationOnFullDiskResumesWithSpace(t *testing.T) {
 			disk.Free()
 			time.Sleep(time.Minute)
 			f.bindDatabase()
-			f.requireFormat("4", true)
+			f.requireFormat("5", true)
 			f.requireIntactContent(expected)
 		})
+	}
+}
+
+func TestMigrationsAreSelectedBySourceVersion(t *testing.T) {
+	for sourceVersion, isExpected := range map[string]bool{"2": true, "3": true, "4": false} {
+		f := newFixture(t)
+		require.NoError(t, f.db.commitDurably(func(batch kv.Batch) {
+			batch.Set(layout.Catalog.AppendPrefix(nil, layout.KindMigratedVersion), []byte(sourceVersion))
+		}))
+		f.reopen()
+		require.NoError(t, f.db.read(func(r *reader) error {
+			isPending, err := r.isMigrationPending(shortPathKey)
+			requireEqual(t, "the path migration is pending after format "+sourceVersion, isPending, isExpected)
+			return err
+		}))
+	}
+}
+
+func TestMigrationResumesAfterRestart(t *testing.T) {
+	const documentCount, failingIndex = migrationCheckpointInterval + 20, migrationCheckpointInterval + 10
+	f := newFixture(t)
+	edits := make([]Edit, documentCount)
+	for index := range edits {
+		edits[index] = Edit{ID: fmt.Sprintf("order-%05d", index), Body: []byte("{}")}
+	}
+	_, err := f.Write(edits)
+	require.NoError(t, err)
+	var visitedIDs []string
+	failingID, errInterrupted := edits[failingIndex].ID, errors.New("interrupted")
+	m := migration{positionKey: "test-migration", migrateDocument: func(_ *Database, id string, _ *layout.Header) error {
+		if id == failingID {
+			return errInterrupted
+		}
+		visitedIDs = append(visitedIDs, id)
+		return nil
+	}}
+	// Format 4 schedules a pass with an empty value.
+	require.NoError(t, f.db.commitDurably(func(batch kv.Batch) { batch.Set(f.db.space.AppendKey(nil, layout.KindMetadata, m.positionKey), nil) }))
+	requireEqual(t, "the first run is interrupted", errors.Is(f.db.runMigration(m), errInterrupted), true)
+	for _, expectedCount := range []int{documentCount - migrationCheckpointInterval, 0} {
+		f.reopen()
+		visitedIDs, failingID = nil, ""
+		require.NoError(t, f.db.runMigration(m))
+		requireEqual(t, "visited document count", len(visitedIDs), expectedCount)
 	}
 }

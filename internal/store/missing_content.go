@@ -7,7 +7,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 
@@ -194,53 +193,6 @@ func (d *Database) IsWithheldFromReplicators(id string, state *revtree.State) bo
 		}
 	}
 	return false
-}
-
-// errWithheld is what a node of an earlier release gets instead of a state. It ignores RequiresProof, and would take the content from any document.
-var errWithheld = errors.New("the content of an attachment is missing, so nodes of 0.3.0 and earlier get the document only once it has arrived")
-
-// A withholding selects the states that a node of an earlier release must not get. The zero value selects none.
-type withholding struct {
-	database *Database
-	// earlierIDs holds the sorted documents that may have lacked content before any record was read.
-	earlierIDs []string
-}
-
-func (d *Database) newWithholding(isForEarlierRelease bool) withholding {
-	if !isForEarlierRelease {
-		return withholding{}
-	}
-	return withholding{d, d.ListDamagedDocuments(math.MaxInt)}
-}
-
-// mayApply must follow the read of the state of id.
-func (w withholding) mayApply(id string) bool {
-	_, wasIncomplete := slices.BinarySearch(w.earlierIDs, id)
-	return wasIncomplete || w.database != nil && w.database.MayLackContent(id)
-}
-
-// checkState returns errWithheld if the state of id at sequence has an unproven reference, or was replaced and so may have had one.
-func (w withholding) checkState(id string, sequence uint64) error {
-	if !w.mayApply(id) {
-		return nil
-	}
-	return w.database.readLocked(id, func(r *reader, pointer *layout.Header) error {
-		if pointer.Sequence != sequence {
-			return errWithheld
-		}
-		state, err := r.loadState(id, pointer)
-		if err != nil {
-			return err
-		}
-		for sha := range state.CountBlobs() {
-			if isMissing, err := r.containsKey(w.database.buildAttachmentKey(missingMarkerPrefix, sha, id)); isMissing || err != nil {
-				if reference, _ := findReference(state, sha); reference.RequiresProof || err != nil {
-					return cmp.Or(err, errWithheld)
-				}
-			}
-		}
-		return nil
-	})
 }
 
 // isContentMissing takes no lock. It is false after a failed read, so that the caller tries to open the content.

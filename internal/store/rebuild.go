@@ -236,7 +236,7 @@ func (r *reader) deriveHeader(key, value []byte) (string, layout.Header, error) 
 			}
 		}
 		h = buildHeader(state, stored.Channels.GetHistory())
-		// The key of the record depends on its channels, which an earlier release may have derived; see rebuildStaleHeaders.
+		// The key of the record depends on its channels, which an earlier release may have derived; see rebuildStaleHeader.
 		h.Channels = bytes.Clone(stored.Channels)
 		h.LocalityKey = h.Channels.ComputeLocalityKey()
 	}

@@ -292,7 +292,6 @@ func fillEntry(entry *Entry, h *layout.Header, decodeWinner bool) error {
 	entry.LeafCount = int(h.LeafCount)
 	entry.Deleted = h.Flags&layout.FlagDeleted != 0
 	entry.Departed = h.Flags&(layout.FlagDeparted|layout.FlagEvicted|layout.FlagHidden) != 0
-	entry.HasAmbiguousWinner = h.Flags&layout.FlagAmbiguousWinner != 0
 	entry.Dropped = !h.IsVisible()
 	if !decodeWinner || entry.Dropped {
 		return nil

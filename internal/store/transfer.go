@@ -123,10 +123,6 @@ func (h *Handle) ReadTransfers(requests []TransferRequest, scope []string, visit
 			}
 			if transfer.Data != nil && h.isWithheldAsUnrecovered(requests[index].ID) {
 				transfer = Transfer{Err: errUnrecovered}
-			} else if transfer.Data != nil {
-				if err := source.withholding.checkState(requests[index].ID, transfer.Sequence); err != nil {
-					transfer = Transfer{Err: err}
-				}
 			}
 			if !visit(index, transfer) {
 				break
@@ -145,14 +141,12 @@ type transferSource struct {
 	// scope is already limited to the read grants.
 	scope, subscription layout.ChannelSet
 	buffer              []byte
-	withholding         withholding
 }
 
 func (h *Handle) newTransferSource(scope []string) transferSource {
 	h.database.engine.store.metrics.transferReadCount.Add(1)
 	return transferSource{
 		handle: h, scope: layout.NewChannelSet(scope, scope == nil).Intersect(h.read), subscription: *h.database.subscription.Load(),
-		withholding: h.database.newWithholding(h.hasEarlierReleaseSender),
 	}
 }
 

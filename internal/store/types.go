@@ -148,8 +148,6 @@ type Entry struct {
 	// or 0 after a local edit or a merge that differs from the transfer. DeriveAmendedOrigin has the exception.
 	Origin  uint64
 	Deleted bool
-	// HasAmbiguousWinner is set if a peer of an older version needs Database.DisambiguateWinners.
-	HasAmbiguousWinner bool
 	// Departed is set if no scanned channel is in the current channel set any more. It is always set for an eviction marker.
 	Departed bool
 	// Dropped marks a document that this node has dropped or hidden, or of whose removal it only heard.

@@ -17,21 +17,6 @@ func (f *fixture) addAmbiguousLeaves() (winner, formerWinner revtree.RevisionID)
 	return f.apply(newPathEdit(f.t, "order", strings.Repeat("f", 32), 1, 1, "crew")), f.apply(newPathEdit(f.t, "order", "g", 1, 1, "crew"))
 }
 
-func TestDisambiguateWinners(t *testing.T) {
-	f := newFixture(t)
-	_, formerWinner := f.addAmbiguousLeaves()
-	texts, entries := f.listLiveTexts("order"), scanAll(t, f.Handle, "crew")
-	for _, expectsChange := range []bool{true, false} {
-		isChanged, err := f.db.DisambiguateWinners(entries)
-		require.NoError(t, err)
-		requireEqual(t, "isChanged", isChanged, expectsChange)
-	}
-	leaves := f.getLeaves("order")
-	requireEqual(t, "generation of the winner", leaves[0].Generation(), 2)
-	requireEqual(t, "other leaves", leaves[1:], []revtree.RevisionID{formerWinner})
-	requireEqual(t, "live bodies", f.listLiveTexts("order"), texts)
-}
-
 func TestMigrationReindexesFormerWinners(t *testing.T) {
 	bubbletest.Run(t, testMigrationReindexesFormerWinners)
 }
@@ -53,7 +38,7 @@ func testMigrationReindexesFormerWinners(t *testing.T) {
 		f.reopen()
 		synctest.Wait()
 		entry := scanAll(t, f.Handle, "crew")[0]
-		requireEqual(t, "winner, flag and sequence", []any{entry.Winner, entry.HasAmbiguousWinner, entry.Sequence}, []any{winner, true, pointer.Sequence + 1})
+		requireEqual(t, "winner and sequence", []any{entry.Winner, entry.Sequence}, []any{winner, pointer.Sequence + 1})
 	}
 	requireEqual(t, "first sequence of the second epoch", f.db.Epochs()[1].FirstSequence, pointer.Sequence+1)
 }

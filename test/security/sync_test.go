@@ -32,7 +32,7 @@ type rawSession struct {
 }
 
 func buildHello() *protocol.Hello {
-	return &protocol.Hello{Name: "hub-1", Role: "hub", Epochs: []protocol.Epoch{{ID: 7}}, Sends: true, Receives: true}
+	return &protocol.Hello{Name: "hub-1", Role: "hub", Capabilities: protocol.AllCapabilities, Epochs: []protocol.Epoch{{ID: 7}}, Sends: true, Receives: true}
 }
 
 func dialRawSession(t *testing.T, client *http.Client, serverURL, database, token string) *rawSession {
@@ -161,6 +161,7 @@ func TestSyncSendsNothingOutsideTheGrants(t *testing.T) {
 				{ID: "foreign", SHA256: photo.Attachments[0].SHA256},
 				{ID: "own", SHA256: photo.Attachments[0].SHA256},
 			} {
+				fetch.Stream = 1
 				s.send(fetch)
 				receiveMessage[*protocol.Chunk](s)
 			}

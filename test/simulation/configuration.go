@@ -44,8 +44,6 @@ type configuration struct {
 	HasUnreliableLinks bool
 	// HasSmallDisks limits every disk; see small_disks.go.
 	HasSmallDisks bool
-	// HasBaseProtocolNodes makes half of the processes announce no capability.
-	HasBaseProtocolNodes bool
 	// HasWrongStamps makes nodes store wrong delta stamps for half of their changes.
 	HasWrongStamps bool
 	// HasWatchers checks a node after each change, instead of only when a client reads.
@@ -126,7 +124,7 @@ func generateConfiguration(variant Variant, random *rand.Rand) configuration {
 	for range pickOne(random, 0, 0, 3, 5) {
 		c.ActionWeights[pickOne(random, actions...).name] = pickOne(random, 20, 40)
 	}
-	c.HasBaseProtocolNodes = generatePercent(random, 15)
+	generatePercent(random, 15) // This unused draw keeps the configurations of recorded seeds.
 	c.HasWrongStamps = generatePercent(random, 30)
 	c.HasAttestations = c.HasRestrictedAccess && generatePercent(random, 70)
 	switch variant {

@@ -152,7 +152,6 @@ func (f *fleet) checkAgreement(state fleetState) error {
 				if err := f.checkReleased(r, d, actual); err != nil {
 					return err
 				}
-			case actual.leaves == nil && f.mayMissLostReassignment(r, d):
 			case !slices.Equal(actual.leaves, expected.leaves) || actual.digest != expected.digest:
 				return fmt.Errorf("%s: %s has %v (digest %x), but hub0 has %v (digest %x)", d.ID, r.name, actual.leaves, actual.digest, expected.leaves, expected.digest)
 			case !slices.Equal(actual.bodies, expected.bodies):

@@ -95,7 +95,7 @@ func (d *document) identifyRevision(revisionID string) *model.Revision {
 			return revision
 		}
 	}
-	return d.identifyWinnerCopy(revisionID)
+	return nil
 }
 
 // mayBeRemovedBefore reports whether the author of creations[index] may have removed a revision, or another creation.
@@ -103,22 +103,6 @@ func (d *document) mayBeRemovedBefore(index int) bool {
 	author, others := d.creations[index].author, document{creations: slices.Concat(d.creations[:index], d.creations[index+1:])}
 	return slices.ContainsFunc(author.subscriptions, others.hasCreationOutside) ||
 		slices.ContainsFunc(d.Revisions, func(r *model.Revision) bool { return author.canDrop(d, r) })
-}
-
-// identifyWinnerCopy returns the revision revisionID if it is the copy that any number of nodes may write
-// of an ambiguous winner, for a peer that announces no capability.
-func (d *document) identifyWinnerCopy(revisionID string) *model.Revision {
-	for _, parent := range d.Revisions {
-		content := parent.Content
-		for _, content.Body = range append([]string{parent.Body}, parent.AlternativeBodies...) {
-			if computeRevisionID(parent, content) == revisionID && d.CanBeAmbiguousWinner(parent) {
-				revision := d.AddAttempt(revisionID, parent, content)
-				revision.AttemptCount, d.authors[revision] = 2, slices.Clone(d.authors[parent])
-				return revision
-			}
-		}
-	}
-	return nil
 }
 
 // CanLeave extends model.Document.CanLeave to the creations.

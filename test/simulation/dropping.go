@@ -74,9 +74,6 @@ func (p *process) checkDrop(d *document, dropped model.Frontier) {
 	}
 	servers := p.listFullReplicas(d, dropped)
 	fullReplicas := slices.DeleteFunc(slices.Clone(servers), func(name string) bool { return f.findReplica(name).role != node.RoleHub })
-	if len(fullReplicas) > 0 && f.configuration.HasBaseProtocolNodes {
-		fullReplicas = servers
-	}
 	if len(fullReplicas) < f.getRequiredCopyCount() {
 		f.reportFailure(p.name, "%s: unsafe drop: %v is held only by %v, expected %d hubs", d.ID, dropped, servers, f.getRequiredCopyCount())
 	}
@@ -99,17 +96,10 @@ func (p *process) findRetainedEdit(d *document, dropped model.Frontier) *model.R
 // checkReleased requires that a converged node has dropped what it hid, unless it may have to retain it.
 // No hub holds a document with missing content whole; checkMissingContent requires a cause for that.
 func (f *fleet) checkReleased(r *replica, d *document, o *observation) error {
-	if o.hiddenLeaves != nil && f.configuration.HubCount > 1 && !f.configuration.HasBaseProtocolNodes && !o.isIncompleteOnHub {
+	if o.hiddenLeaves != nil && f.configuration.HubCount > 1 && !o.isIncompleteOnHub {
 		return fmt.Errorf("%s: %s still keeps the hidden leaves %v", d.ID, r.name, o.hiddenLeaves)
 	}
 	return nil
-}
-
-// mayMissLostReassignment reports whether r may have removed d for a move that the only hub has lost, and
-// cannot tell its present upstream, because the base protocol has no offers of removals.
-func (f *fleet) mayMissLostReassignment(r *replica, d *document) bool {
-	return f.configuration.HasBaseProtocolNodes && f.configuration.HubCount == 1 && f.replicas[0].hasLostDisk &&
-		len(r.everHeld[d.index]) > 0 && r.mayHaveDropped(d)
 }
 
 // addDepotUpstream may chain the second depot behind the first, and let the first fail over to the

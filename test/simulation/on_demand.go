@@ -26,7 +26,7 @@ const (
 
 func (c *configuration) makeLinksOnDemand() {
 	c.HubCount = max(c.HubCount, c.DepotCount+1) // Most fleets need a second hub, or nothing is evicted.
-	c.HasOnDemandLinks, c.HasAttachments, c.HasBaseProtocolNodes = true, true, false
+	c.HasOnDemandLinks, c.HasAttachments = true, true
 	c.Network.WindowBytes, c.Tuning.FrameBytes = max(c.Network.WindowBytes, 64<<10), 0
 	for name, weight := range map[string]int{"open attachments": 8, "watch evictions": 12, "pin attachments": 2, "pause attachments": 1, "change attachment mode": 1} {
 		c.ActionWeights[name] = weight

@@ -16,7 +16,6 @@ import (
 
 	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/node"
-	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/replicate/transport"
 	"github.com/portmere/coppice/internal/store"
@@ -109,9 +108,6 @@ func startProcess(r *replica, random *rand.Rand) *process {
 	p.lifetime, p.cancel = context.WithCancel(context.Background())
 	options := node.Options{Name: r.name, Role: r.role, Connect: p.connectServer, Tuning: c.Tuning, Logger: slog.New(logHandler{process: p})}
 	options.Tuning.CountEvent = func(event replicate.Event) { f.countEvent(string(event)) }
-	if c.HasBaseProtocolNodes && generatePercent(random, 50) {
-		options.Tuning.DisabledCapabilities = protocol.AllCapabilities
-	}
 	options.Transport = &http.Transport{DialTLSContext: p.dialAttachmentServer, DisableKeepAlives: true}
 	if c.HasAttestations {
 		options.AttestationKeys = attestationKeys{r}

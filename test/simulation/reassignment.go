@@ -146,7 +146,7 @@ func (f *fleet) checkReassignment(d *document, state fleetState) error {
 	hub := state[f.replicas[0]][d.index]
 	for _, r := range f.replicas {
 		leaves := r.omitForbiddenOwnEdits(d, state[r][d.index].listStoredLeaves(), hub)
-		if !f.restrictsWrites || !slices.ContainsFunc(leaves, isSecret) || r.hasUngrantedLeaf(leaves, hub) || r.role != node.RoleHub && f.mayLackAttestation(d) {
+		if !f.restrictsWrites || !slices.ContainsFunc(leaves, isSecret) || r.hasUngrantedLeaf(leaves, hub) || r.role != node.RoleHub && f.mayLackAttestation() {
 			continue
 		}
 		f.counters["checked reassignment"]++
@@ -171,14 +171,8 @@ func (r *replica) hasUngrantedLeaf(leaves model.Frontier, hub *observation) bool
 	})
 }
 
-// mayLackAttestation reports whether a lost reassignment of d may have no attestation. A depot with full access
-// gets none, and the base protocol does not tell it that its depot needs one.
-func (f *fleet) mayLackAttestation(d *document) bool {
-	hasForwarded := func(r *replica) bool {
-		return r.role == node.RoleDepot && !r.isRestricted && slices.ContainsFunc(r.everHeld[d.index], isSecret)
-	}
-	return f.lostServerDiskCount > 1 || f.lostServerDiskCount > 0 && f.configuration.HasBaseProtocolNodes && slices.ContainsFunc(f.replicas, hasForwarded)
-}
+// mayLackAttestation reports whether a lost reassignment may have no attestation.
+func (f *fleet) mayLackAttestation() bool { return f.lostServerDiskCount > 1 }
 
 // omitForbiddenOwnEdits replaces each leaf that only r has written with its nearest ancestor of another author,
 // if r is a depot that may read no channel in the history on hub or in leaves. The hub must refuse such an edit.

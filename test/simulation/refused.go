@@ -161,9 +161,9 @@ func needsProof(client, hub *observation) bool {
 }
 
 // checkDelivered requires that a state which the replica's own grants allow has reached the hub, even if
-// its first upstream may not forward it. The base protocol does not report that to a client.
+// its first upstream may not forward it.
 func (f *fleet) checkDelivered(r *replica, d *document, actual, hub *observation) error {
-	if missing := hub.leaves.ListUncovered(actual.listStoredLeaves()); len(missing) > 0 && !r.isRefused(actual, hub) && !f.configuration.HasBaseProtocolNodes {
+	if missing := hub.leaves.ListUncovered(actual.listStoredLeaves()); len(missing) > 0 && !r.isRefused(actual, hub) {
 		return fmt.Errorf("%s: %s may upload %v, but hub0 has %v", d.ID, r.name, missing, hub.leaves)
 	}
 	return nil

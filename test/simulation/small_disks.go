@@ -267,7 +267,7 @@ func (p *process) measureLogBytes() (byteCount int64) {
 // mayRetainDocument reports whether store.OwnEditRetention can apply to d: r may have uploaded it, and no two
 // hubs confirm its removal. A depot cannot tell whether a tablet edited what it pushes.
 func (w *diskWorkload) mayRetainDocument(r *replica, d *document) bool {
-	return (w.hasTabletEdit[d] || r.role == node.RoleDepot) && (w.configuration.HubCount == 1 || w.configuration.HasBaseProtocolNodes)
+	return (w.hasTabletEdit[d] || r.role == node.RoleDepot) && w.configuration.HubCount == 1
 }
 
 // countRetainedBytes returns the size of the attachments of a hidden document.

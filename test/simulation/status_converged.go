@@ -29,7 +29,7 @@ func (f *fleet) checkStatuses(state fleetState) error {
 			continue
 		}
 		status, err := p.node.SyncStatus(databaseName)
-		if err == nil && !f.configuration.HasBaseProtocolNodes {
+		if err == nil {
 			err = checkReportedProblems(status, expected)
 		}
 		if err == nil && !expected.hasForbiddenPush {

@@ -33,7 +33,7 @@ const (
 
 // makeLinksUnreliable replaces the network and the sizes of c.
 func (c *configuration) makeLinksUnreliable(random *rand.Rand) {
-	c.HasUnreliableLinks, c.HasAttachments, c.HasLargeBodies, c.HasBaseProtocolNodes = true, true, false, false
+	c.HasUnreliableLinks, c.HasAttachments, c.HasLargeBodies = true, true, false
 	c.HubCount, c.DepotCount, c.TabletCount = min(c.HubCount, 2), min(c.DepotCount, 1), 1
 	c.DocumentCount, c.StepCount = pickOne(random, 40, 200, 600), min(c.StepCount, 40)
 	c.MeanFaultDuration = min(c.MeanFaultDuration, 5*time.Second)

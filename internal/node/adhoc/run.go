@@ -25,9 +25,6 @@ import (
 // errProbeNeeded tells that transferWithoutProbe started no session.
 var errProbeNeeded = errors.New("the endpoints must be probed")
 
-// errFilterUnsupported tells that the source runs a release that applies doc_ids and selector only in CouchDB's protocol.
-var errFilterUnsupported = errors.New("the source runs Coppice 0.3.0 or earlier, so doc_ids and selector use CouchDB's protocol, with its false conflicts")
-
 // transferWithoutProbe saves the two round trips of probeServer when the remote database exists
 // on a Coppice server. If it does not, probeServer finds the cause.
 func (m *Manager) transferWithoutProbe(ctx context.Context, r *replication) error {
@@ -70,16 +67,7 @@ func (m *Manager) transfer(ctx context.Context, source, target resolvedEndpoint,
 	}
 	handle := local.local.WithAccess(store.FullAccess)
 	if other.local != nil || other.isCoppice && !other.usesCouchProtocol {
-		err := m.transferNatively(ctx, handle, other, push, request, update)
-		if !errors.Is(err, errFilterUnsupported) {
-			return err
-		}
-		update(func(task *tasks.Task) {
-			if !slices.Contains(task.Warnings, err.Error()) {
-				task.Warnings = append(slices.Clip(task.Warnings), err.Error())
-			}
-		})
-		m.options.Logger.Warn(err.Error(), "source", other.redact())
+		return m.transferNatively(ctx, handle, other, push, request, update)
 	}
 	record := func(statistics couchclient.Statistics) {
 		update(func(task *tasks.Task) {
@@ -137,9 +125,6 @@ func (m *Manager) transferNatively(ctx context.Context, handle *store.Handle, ot
 	var targetEpoch uint64
 	var isPeerHub bool
 	options.OnHello = func(peer *protocol.Hello) error {
-		if options.Filter != nil && !push && !peer.Capabilities.Has(protocol.CapabilityFilter) {
-			cancel(errFilterUnsupported)
-		}
 		targetEpoch, isPeerHub = peer.GetCurrentEpochID(), peer.Role == "hub"
 		return nil
 	}

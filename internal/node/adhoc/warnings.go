@@ -24,10 +24,7 @@ func (m *Manager) reportWarnings(database *store.Database, update func(func(*tas
 			}
 		}
 		if !slices.Equal(warnings, reported) {
-			update(func(task *tasks.Task) {
-				others := slices.DeleteFunc(slices.Clone(task.Warnings), func(warning string) bool { return warning != errFilterUnsupported.Error() })
-				task.Warnings = slices.Concat(others, warnings)
-			})
+			update(func(task *tasks.Task) { task.Warnings = warnings })
 			reported = warnings
 		}
 	}

@@ -61,10 +61,3 @@ func (d *Document) checkLeaf(leaf Leaf) (*Revision, error) {
 func compareWinners(first, second *Revision) int {
 	return editgraph.CompareWinners(first.toLeaf(), second.toLeaf())
 }
-
-// CanBeAmbiguousWinner reports whether r wins over a revision whose id is greater as text.
-func (d *Document) CanBeAmbiguousWinner(r *Revision) bool {
-	return slices.ContainsFunc(d.Revisions, func(other *Revision) bool {
-		return other.Generation == r.Generation && other.Deleted == r.Deleted && other.ID > r.ID && compareWinners(r, other) < 0
-	})
-}

@@ -9,11 +9,9 @@ import (
 )
 
 // The hub's list of transfers is truncated from the start, and photos are added faster than they upload.
-func TestPushToAnOlderHubReturnsBehindATruncatedList(t *testing.T) {
+func TestPushReturnsBehindATruncatedList(t *testing.T) {
 	runResumeTest(t, func(f *resumeFixture) {
 		const earlierCount, photoBytes = protocol.MaxReportedDeferred + 50, 10_000
-		f.tuning.DisabledCapabilities = protocol.AllCapabilities
-		f.hub.restartFrom(f.hub.disk)
 		f.writeDocuments(f.tablet, earlierCount, 10, photoBytes)
 		expected := f.tablet.listDigests()
 		f.link.Store(&unreliableLink{bytesPerSecond: 200_000, roundTrip: 20 * time.Millisecond, budgetBytes: 300_000})
