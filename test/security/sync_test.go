@@ -7,6 +7,7 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -83,6 +84,23 @@ func receiveMessage[M protocol.Message](s *rawSession) M {
 			s.t.Fatal(closed)
 		}
 	}
+}
+
+// decodeStagedBodies returns the concatenated bodies of the staged transfer that answers fetch.
+func (s *rawSession) decodeStagedBodies(content []byte, fetch *protocol.Fetch) []byte {
+	s.t.Helper()
+	var messages []protocol.Message
+	for frames := bytes.NewReader(content); frames.Len() > 0; {
+		header, err := protocol.ReadHeader(frames)
+		require.NoError(s.t, err)
+		message, err := s.framer.ReadMessage(frames, header)
+		require.NoError(s.t, err)
+		messages = append(messages, message)
+	}
+	if len(messages) != 2 || !slices.Equal(messages[0].(*protocol.Fetch).Revisions, fetch.Revisions) {
+		s.t.Fatalf("staged transfer = %+v, expected the revisions %v and their bodies", messages, fetch.Revisions)
+	}
+	return bytes.Join(messages[1].(*protocol.Chunk).Bodies, nil)
 }
 
 func (s *rawSession) requireNoMarker() {
@@ -163,7 +181,11 @@ func TestSyncSendsNothingOutsideTheGrants(t *testing.T) {
 			} {
 				fetch.Stream = 1
 				s.send(fetch)
-				receiveMessage[*protocol.Chunk](s)
+				transcriptLength := len(s.transcript)
+				if chunk := receiveMessage[*protocol.Chunk](s); chunk.StagedTransfer != nil {
+					// The first frame of a staged transfer repeats fetch.Revisions, which contain the marker.
+					s.transcript = append(s.transcript[:transcriptLength], s.decodeStagedBodies(chunk.Data, fetch)...)
+				}
 			}
 			// The request that answers an offer must not describe what the server holds.
 			s.send(&protocol.Offers{Offers: []protocol.Offer{{ID: "foreign", Digest: 1}}, Complete: true})
