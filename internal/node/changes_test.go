@@ -172,7 +172,7 @@ func TestStatesThatTheHintedServerLacksAreUploaded(t *testing.T) {
 		f.hub.stop()
 		second.restartFrom(disk)
 		f.hub = second
-		waitUntilQuiescent()
+		second.serveWithoutWitness()
 		f.tablet.sync()
 		second.requireGenerations(formatOrderID(0), 2)
 		second.requireGenerations(formatOrderID(19), 2)

@@ -31,7 +31,9 @@ func checkLongFormerGrants(t *testing.T, areInBackup, hasDepot bool) {
 		if hasDepot && !areInBackup {
 			time.Sleep(quietTime) // The depot receives the only copy that survives.
 		}
-		hub.restoreBackup()
+		if hub.restoreBackup(); !hasDepot {
+			hub.requireReply(t, "", "POST /orders/_override_recovery", http.StatusOK, "")
+		}
 		hub.requireReply(t, token, "GET /orders", http.StatusOK, "")
 		principal, err := hub.process.authenticator.VerifyToken(token)
 		require.NoError(t, err)
