@@ -28,8 +28,9 @@
 Tests: `TestCouchDBReplicatorCanSkipAReassignedDocument`, and `TestCouchDBReplicatorSkipsADocumentThatIsReassignedMeanwhile` with CouchDB itself.
 Cost: the target gets one local document, and a former reader can learn that a revision has a descendant.
 
-**Open.** The other leaf of a conflict, or the tombstone of a resolved one, is still "missing": `TestCouchDBReplicatorCanSkipTheOtherLeafOfAReassignedDocument` is expected to fail.
-Another server may have listed it after the document's return, and would not list it again. The request does not tell which feed it follows.
+**The other leaf.** A leaf that the reassignment has not replaced cannot be skipped: another server may have listed it after the document's
+return, and would not list it again. The server instead remembers, in memory and for ten minutes, the leaves that it has listed to that credential, and
+serves exactly those. The reader was entitled to them when they were listed, so it learns no later body.
 
 **Counted twice.** The tester of the APIs saw a failing document twice in `doc_write_failures` after an edit, since the retry and the feed both listed it.
 A revision now counts once: `TestPushCountsAnEditedFailingDocumentOnce`.

@@ -180,6 +180,7 @@ func (f *changesFeed) appendDocumentRow(sequence uint64, d *store.Document) erro
 	}
 	f.beginRow(sequence)
 	f.buffer = document.AppendString(f.buffer, d.ID)
+	f.recordListedLeaves(d.ID, leaves)
 	f.appendRevisions(listRevisions(leaves), winner.Deleted)
 	if f.options.includeDocuments {
 		f.appendText(`,"doc":`)

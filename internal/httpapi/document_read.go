@@ -168,23 +168,32 @@ func (h *documentReader) getOpenRevisions(options readOptions, latest bool) erro
 		encoder = &jsonRevisionsEncoder{documentRenderer: &h.documentRenderer, options: &options}
 	}
 	missing := requested
-	err := h.handle.View(h.documentID, func(d *store.Document) (err error) {
-		var leaves []*revtree.Leaf
-		if all {
-			leaves = d.State.Leaves()
-		} else if leaves, missing, err = findLeaves(d, requested, latest); err != nil {
-			return err
-		}
-		return h.appendLeaves(d, leaves, encoder.appendLeaf, "")
-	})
+	appendRequested := func(latest bool) error {
+		return h.handle.View(h.documentID, func(d *store.Document) (err error) {
+			var leaves []*revtree.Leaf
+			if all {
+				leaves = d.State.Leaves()
+			} else if leaves, missing, err = findLeaves(d, requested, latest); err != nil {
+				return err
+			}
+			return h.appendLeaves(d, leaves, encoder.appendLeaf, "")
+		})
+	}
+	err := appendRequested(latest)
 	if err != nil && (all || !errors.Is(err, store.ErrNotFound)) {
 		return err
 	}
-	if parts, isMultipart := encoder.(*multipartRevisionsEncoder); isMultipart && err != nil && latest && strings.HasPrefix(h.request.UserAgent(), couchDBReplicatorAgent) {
+	if parts, isMultipart := encoder.(*multipartRevisionsEncoder); isMultipart && err != nil && latest && h.isCouchDBReplicator() {
+		if h.hasListedAll(requested) {
+			h.handle = h.handle.Database().WithAccess(store.FullAccess) // The response opens their attachments through it too.
+			if err := appendRequested(false); err != nil && !errors.Is(err, store.ErrNotFound) {
+				return err
+			}
+		}
 		// Only a superseded revision may be skipped: whichever server has listed it also lists the descendant, once that is readable.
-		if isSuperseded, err := h.handle.HasSupersededAll(h.documentID, requested); err != nil {
+		if isSuperseded, err := h.handle.HasSupersededAll(h.documentID, missing); err != nil {
 			return err
-		} else if isSuperseded {
+		} else if isSuperseded && len(missing) > 0 {
 			parts.appendSkipMarker()
 			missing = nil
 		}

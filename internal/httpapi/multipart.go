@@ -90,8 +90,6 @@ func (m *multipartRevisionsEncoder) appendMissing(revision revtree.RevisionID) {
 	m.appendText("\r\n--" + m.boundary)
 }
 
-const couchDBReplicatorAgent = "CouchDB-Replicator/"
-
 // appendSkipMarker answers CouchDB's replicator for a document that has left its channels since the feed listed it.
 // It fails at a missing revision and repeats a request without a part, but goes on after it has stored this local document.
 func (m *multipartRevisionsEncoder) appendSkipMarker() {

@@ -48,6 +48,7 @@ type server struct {
 	budget  memoryBudget
 
 	missingCheckpoints *missingCheckpoints
+	listedLeaves       *listedLeaves
 
 	metrics, consoleAssets, consoleAPI http.Handler
 
@@ -79,6 +80,7 @@ func newServer(options Options) *server {
 		metrics: options.Metrics.newHandler(options.Node),
 
 		missingCheckpoints: newMissingCheckpoints(),
+		listedLeaves:       newListedLeaves(),
 
 		consoleAssets: console.NewAssetHandler(),
 		consoleAPI:    console.NewAPIHandler(options.Node),

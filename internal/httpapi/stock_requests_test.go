@@ -11,7 +11,6 @@ import (
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/node/adhoc"
 	"github.com/portmere/coppice/internal/store"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -101,16 +100,24 @@ func TestCouchDBReplicatorCanSkipAReassignedDocument(t *testing.T) {
 
 var replicatorHeaders = []string{"Accept", "multipart/mixed", "User-Agent", "CouchDB-Replicator/3.3.1"}
 
-func TestCouchDBReplicatorCanSkipTheOtherLeafOfAReassignedDocument(t *testing.T) {
-	knownbug.ExpectFailure(t, 77, "the listed revision is missing")
+func TestCouchDBReplicatorCanFetchTheListedLeafOfAReassignedDocument(t *testing.T) {
+	t.Parallel()
 	s := startTestServer(t)
 	s.putPath("order", `"channels":["x"],`, "a")
 	s.putPath("order", `"channels":["x"],`, "b")
 	crew := s.withChannels("crew", "x")
-	crew.get("/db/_changes?style=all_docs").check("results.*.changes.*.rev", "1-b 1-a")
-	s.put("/db/order?rev=1-b", `{"channels":["y"]}`)
-	if body := crew.get(`/db/order?latest=true&open_revs=["1-a"]`, replicatorHeaders...).body; strings.Contains(body, `"missing"`) {
-		t.Errorf("the listed revision is missing: %s", body)
+	crew.get("/db/_changes?style=all_docs", replicatorHeaders...).check("results.*.changes.*.rev", "1-b 1-a")
+	moved := s.put("/db/order?rev=1-b", `{"channels":["y"],"secret":1}`)
+	const path = `/db/order?latest=true&open_revs=["1-a","1-b"]`
+	if body := crew.get(path, replicatorHeaders...).body; strings.Contains(body, `"missing"`) || !strings.Contains(body, `"1-a"`) || strings.Contains(body, "secret") {
+		t.Errorf("the replicator gets %s, expected only the leaf 1-a and no missing revision", body)
+	}
+	for _, response := range []testResponse{
+		crew.get(`/db/order?latest=true&open_revs=["1-a","`+moved+`"]`, replicatorHeaders...), s.withChannels("other", "x").get(path, replicatorHeaders...),
+	} {
+		if strings.Contains(response.body, "channels") {
+			t.Errorf("a request for an unlisted leaf gets %s, expected no body", response.body)
+		}
 	}
 }
 
