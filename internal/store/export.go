@@ -58,9 +58,12 @@ func (h *Handle) ExportLeaves(id string, w io.Writer) (revtree.Digest, error) {
 	return d.State.Digest(), output.Flush()
 }
 
-// OpenRetainedAttachment opens the content of a stub of ExportLeaves. It returns ErrNotFound unless h has full access and the blob is retained for id.
+// OpenRetainedAttachment opens the content of a stub of ExportLeaves, which the document id may have under any name.
+// With full access, it also opens a removed attachment that is retained for id.
 func (h *Handle) OpenRetainedAttachment(id string, sha [32]byte) (*blob.Reader, error) {
-	if !h.access.IsFull() {
+	if content, err := h.OpenAttachment(id, sha); err == nil {
+		return content, nil
+	} else if !h.access.IsFull() {
 		return nil, ErrNotFound
 	}
 	return h.database.openRetainedBlob(id, sha)

@@ -4,13 +4,11 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
 func TestImportOfADiscardFindsTheRenamedContentOfAStub(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 297, "missing_stub")
 	f := startSecuredFleet(t)
 	link := &f.tablet1.Config.Links[0]
 	link.OnDemand, link.Upstreams = true, []string{f.hub1.URL()}
