@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"os"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -49,8 +48,6 @@ type ObjectClient interface {
 //
 // See journal/object-storage.md.
 type Bucket struct {
-	uncoveredCount atomic.Int64
-
 	client    ObjectClient
 	directory integrity.Directory
 	logger    *slog.Logger

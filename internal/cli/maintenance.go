@@ -35,7 +35,7 @@ FILE must not exist, and appears only when it is complete. "-" is standard outpu
 		Args:    cobra.ExactArgs(1),
 	}, func(ctx context.Context, c *client.Client, arguments []string) error {
 		var byteCount int64
-		path, holdName, backupID := "/_backup", "", ""
+		path, holdName := "/_backup", ""
 		if hasReferences {
 			path += "?object_references=true"
 		}
@@ -45,7 +45,7 @@ FILE must not exist, and appears only when it is complete. "-" is standard outpu
 				return err
 			}
 			defer response.Body.Close()
-			holdName, backupID = response.Header.Get(httpapi.HoldHeader), response.Header.Get(httpapi.BackupHeader)
+			holdName = response.Header.Get(httpapi.HoldHeader)
 			// A proxy may answer in place of the server, or hide that the response was aborted.
 			counter := &countingWriter{Writer: w}
 			err = store.VerifyBackup(io.TeeReader(response.Body, counter))
@@ -56,12 +56,6 @@ FILE must not exist, and appears only when it is complete. "-" is standard outpu
 		})
 		if err != nil {
 			return explainIncompleteResponse(ctx, c, err)
-		}
-		// The file is valid without the confirmation, which a server of 0.4.0 does not take.
-		if backupID != "" {
-			if err := c.DoJSON(ctx, http.MethodPut, client.JoinPath("_backup", backupID), nil, nil); err != nil {
-				g.command.PrintErrf("coppice: warning: the node has not recorded this backup, so drops wait for the next one: %v\n", err)
-			}
 		}
 		result := map[string]any{"file": arguments[0], "bytes": byteCount}
 		if holdName != "" {
@@ -223,7 +217,7 @@ func newOverrideRecoveryCommand(g *globalOptions) *cobra.Command {
 	return g.newClientCommand(&cobra.Command{
 		Use:     "override-recovery DATABASE",
 		GroupID: groupOperate,
-		Short:   "Make a node serve before it has caught up or has a witness",
+		Short:   "Make a restored or empty node serve before it has caught up",
 		Long: `Make a database answer clients although it has not caught up from its upstreams or peers.
 Clients may read stale documents, and their edits to those become explicit conflicts.`,
 		Example: "  coppice override-recovery orders",

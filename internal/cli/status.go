@@ -93,9 +93,6 @@ func newStatusCommand(g *globalOptions) *cobra.Command {
 			}
 			if objects := server.ObjectStorage; objects != nil {
 				fmt.Fprintf(w, "Object storage, as uploader %s: %s\n", objects.Uploader, cmp.Or(objects.Error, "available"))
-				if objects.UncoveredCount > 0 {
-					fmt.Fprintf(w, "%d unused objects wait for a peer or for 'coppice backup'.\n", objects.UncoveredCount)
-				}
 			}
 			printDamage(w, server.Damage)
 			printAuthStatus(w, server.Auth)

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"net/http"
@@ -157,18 +156,6 @@ func (h *nodeHandler) putSwitch(set func(bool)) error {
 	return h.sendOK(http.StatusOK)
 }
 
-// BackupHeader holds the id with which the receiver of a backup confirms that it has stored it.
-const BackupHeader = "Coppice-Backup"
-
-func (h *nodeHandler) confirmBackup() error {
-	if err := h.server.store.ConfirmBackup(h.documentID); errors.Is(err, store.ErrNotFound) {
-		return newError(http.StatusNotFound, "not_found", "The id is that of none of the latest backups since the node started.")
-	} else if err != nil {
-		return err
-	}
-	return h.sendOK(http.StatusOK)
-}
-
 func (h *nodeHandler) getBackup() error {
 	h.writer.Header().Set("Content-Type", "application/octet-stream")
 	if h.request.Method == http.MethodHead {
@@ -176,7 +163,6 @@ func (h *nodeHandler) getBackup() error {
 	}
 	ctx, cancel := h.bindContext()
 	defer cancel()
-	h.writer.Header().Set(BackupHeader, h.server.store.BeginBackup())
 	if h.getBooleanParameter("object_references", false) {
 		holdName := h.server.store.GenerateHoldName()
 		h.writer.Header().Set(HoldHeader, holdName)

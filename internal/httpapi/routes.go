@@ -58,7 +58,6 @@ func ListRoutes() []Route {
 		{put, "/_attachments_paused", admin, bind((*nodeHandler).putAttachmentsPaused), requireNothing},
 		{post, "/_acknowledge_damage", admin, bind((*nodeHandler).acknowledgeDamage), requireNothing},
 		{get, "/_backup", admin, bind((*nodeHandler).getBackup), requireNothing},
-		{put, "/_backup/{id}", admin, bind((*nodeHandler).confirmBackup), requireNothing},
 		{post, "/_objects/migrate", admin, bind((*nodeHandler).migrateAttachments), requireNothing},
 		{get, "/_objects/holds", admin, bind((*nodeHandler).listHolds), requireNothing},
 		{remove, "/_objects/holds/{id}", admin, bind((*nodeHandler).releaseHold), requireNothing},

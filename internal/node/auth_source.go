@@ -2,12 +2,15 @@ package node
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"reflect"
 	"slices"
 	"time"
 
 	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/internal/node/readiness"
+	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -105,7 +108,7 @@ func (n *Node) updateAuthLink() error {
 			_ = l.database.PutMetadata(store.MetadataEntry{Key: blockKey})
 			n.supersedeLostUsers()
 		}
-		return n.startUnlinkedGate(authDatabase)
+		return n.startUnlinkedAuthGate()
 	}
 	database, err := n.store.OpenOrCreateDatabase(authDatabase)
 	if err != nil {
@@ -123,6 +126,40 @@ func (n *Node) updateAuthLink() error {
 		return nil
 	}
 	return n.startLink(database, settings)
+}
+
+// startUnlinkedAuthGate lets a single hub wait for its depots after a restore or a repair.
+func (n *Node) startUnlinkedAuthGate() error {
+	database, err := n.store.Database(authDatabase)
+	if n.options.Role != RoleHub || errors.Is(err, store.ErrDatabaseNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if current := n.gates.getGates()[authDatabase]; current != nil && current.database == database {
+		return nil
+	}
+	if err := n.supervisor.BeginTask(); err != nil {
+		return err
+	}
+	go n.superviseUnlinkedGate(n.startGate(n.supervisor.Lifetime(), database, nil, readiness.Config{}))
+	return nil
+}
+
+// superviseUnlinkedGate replaces g when the store reopens.
+func (n *Node) superviseUnlinkedGate(g *gate) {
+	defer n.supervisor.EndTask()
+	select {
+	case <-g.database.Closed():
+	case <-n.supervisor.Lifetime().Done():
+		return
+	}
+	for n.refreshAuthLink() != nil {
+		if !notify.Sleep(n.supervisor.Lifetime(), restartDelay) {
+			return
+		}
+	}
+	n.gates.removeGate(g)
 }
 
 func (n *Node) refreshAuthLink() error {

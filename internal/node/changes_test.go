@@ -172,7 +172,7 @@ func TestStatesThatTheHintedServerLacksAreUploaded(t *testing.T) {
 		f.hub.stop()
 		second.restartFrom(disk)
 		f.hub = second
-		second.serveWithoutWitness()
+		waitUntilQuiescent()
 		f.tablet.sync()
 		second.requireGenerations(formatOrderID(0), 2)
 		second.requireGenerations(formatOrderID(19), 2)

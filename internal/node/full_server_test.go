@@ -65,7 +65,7 @@ func TestFullTabletDoesNotRepeatAWrongHint(t *testing.T) {
 		f.tablet.sync()
 		f.hub.stop()
 		second.start()
-		second.serveWithoutWitness()
+		waitUntilQuiescent()
 		f.tablet.edit("offline", "crew")
 		f.tablet.reportFreeBytes(0)
 		_, err := f.syncFor(time.Hour, nil)

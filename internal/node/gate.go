@@ -29,7 +29,7 @@ var (
 type gate struct {
 	node     *Node
 	database *store.Database
-	// link is nil on a single hub.
+	// link is nil for the authDatabase of a single hub.
 	link     *link
 	lifetime context.Context
 	// pullDelays holds the requested readiness.Pull of each source.
@@ -66,7 +66,6 @@ func (n *Node) startGate(lifetime context.Context, database *store.Database, l *
 			n.logger.Warn("cannot record whether the data directory is a copy", "error", err)
 		}
 	}
-	n.addWitnesses(database, &config)
 	g := &gate{node: n, database: database, link: l, lifetime: lifetime, mutex: make(chan struct{}, 1), machine: readiness.New(config)}
 	for range config.ServerCounts {
 		g.pullDelays = append(g.pullDelays, make(chan time.Duration, 1))
@@ -155,8 +154,6 @@ func (g *gate) storeAction(event readiness.Event, action readiness.Action) error
 			return err
 		}
 		return g.database.MarkRecovered()
-	case readiness.StoreOldDisk:
-		return storeOldDisk(g.database, action.IsOld)
 	case readiness.StoreBlock:
 		entry := store.MetadataEntry{Key: blockKey}
 		if action.Reason != "" {
@@ -178,7 +175,7 @@ func (g *gate) recordRollback() error {
 		return err
 	}
 	g.node.logger.Warn("database is older than a peer has seen it; catching up before serving", "database", g.database.Name())
-	g.node.handleRollback()
+	g.node.countRollback()
 	g.link.mutex.Lock()
 	defer g.link.mutex.Unlock()
 	g.link.stored.ReplicaID = g.database.CurrentEpoch().ID

@@ -2,88 +2,65 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
-	"strconv"
 
-	"github.com/portmere/coppice/internal/node/readiness"
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
 )
 
-// A hub that reaches no peer has no source that could tell it that its disk is old, so its depots do.
+// A hub without a link has no source that could tell it that its disk is old, so its depots do.
 
 const (
-	// hubEpochsKey holds the epoch ids of a hub's latest Hello. getHubKeySuffix follows both keys.
+	// hubEpochsKey holds the epoch ids of the latest Hello of such a hub, whose address may change.
 	hubEpochsKey = "link/hub-epochs"
-	// hubRollbackKey holds the unreported value of epochParameter.
+	// hubRollbackKey holds the unreported argument of its AcceptRollbackReport.
 	hubRollbackKey = "link/hub-rollback"
-
-	// epochParameter of a report names the newest epoch that the hub shares with a later state that the depot has seen.
-	epochParameter = "epoch"
 )
 
-// ErrNotAWitness reports a credential that may not tell a hub that its disk is old.
-var ErrNotAWitness = errors.New("only depots, hubs and admins report an old disk")
-
-// getHubKeySuffix is empty for a hub without a link, whose name and address may change.
-func getHubKeySuffix(hello *protocol.Hello) string {
-	if hello.ReplicaID == 0 {
-		return ""
+// reportHubRollback tells the hub at serverURL if this depot has seen a later state than that of hello. It must precede
+// the session's pull, which replaces the checkpoint. The next session repeats a report that has failed.
+func (l *link) reportHubRollback(serverURL string, hello *protocol.Hello) {
+	if l.node.options.Role != RoleDepot || hello.Role != string(RoleHub) || hello.ReplicaID != 0 {
+		return
 	}
-	return "/" + hello.Name
-}
-
-// prepareRollbackReport returns nil unless this node has seen a later state of the hub at serverURL than that of hello.
-// It must precede the session's pull, which replaces the checkpoint.
-func (l *link) prepareRollbackReport(serverURL string, hello *protocol.Hello) (sendReport func(context.Context) error) {
-	if l.node.options.Role != RoleDepot || hello.Role != string(RoleHub) || l.settings.Database == authDatabase {
-		return nil
-	}
-	epochID, err := l.detectHubRollback(hello)
+	epochID, err := l.detectHubRollback(hello.Epochs)
 	if err != nil {
 		l.node.logger.Warn("cannot record whether the hub's disk is old", "database", l.settings.Database, "error", err)
 	}
 	if epochID == 0 {
-		return nil
+		return
 	}
-	reportKey := hubRollbackKey + getHubKeySuffix(hello)
-	return func(ctx context.Context) error {
-		return l.postRollbackReport(ctx, serverURL, url.Values{epochParameter: {fmt.Sprintf("%016x", epochID)}}, reportKey)
-	}
-}
-
-// postRollbackReport deletes the metadata under reportKey once the hub has answered.
-func (l *link) postRollbackReport(ctx context.Context, serverURL string, query url.Values, reportKey string) error {
-	ctx, cancel := context.WithTimeout(ctx, relayStallTimeout)
-	defer cancel()
-	response, err := l.sendDatabaseRequest(ctx, http.MethodPost, serverURL, "_rollback_report", query)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	// Any other refusal is final.
-	if response.StatusCode == http.StatusUnauthorized || response.StatusCode >= http.StatusTooManyRequests {
-		return remote.ReadStatusError(response)
-	}
-	_ = l.database.PutMetadataLazily(store.MetadataEntry{Key: reportKey}) // After a failure, the next session repeats the report.
-	return nil
+	l.node.supervisor.Go(func() {
+		ctx, cancel := context.WithTimeout(l.lifetime, relayStallTimeout)
+		defer cancel()
+		_ = l.node.supervisor.RunOnline(ctx, func(ctx context.Context) error {
+			response, err := l.sendDatabaseRequest(ctx, http.MethodPost, serverURL, "_rollback_report", url.Values{"epoch": {fmt.Sprintf("%016x", epochID)}})
+			if err != nil {
+				return err
+			}
+			defer response.Body.Close()
+			// Any other refusal is final, as that of an earlier release is.
+			if response.StatusCode == http.StatusUnauthorized || response.StatusCode >= http.StatusTooManyRequests {
+				return remote.ReadStatusError(response)
+			}
+			return l.database.PutMetadataLazily(store.MetadataEntry{Key: hubRollbackKey})
+		})
+	})
 }
 
 // detectHubRollback returns the newest of epochs that this depot has seen, if the hub has lost what followed it
 // and has not been told so. Otherwise it returns 0.
-func (l *link) detectHubRollback(hello *protocol.Hello) (epochID uint64, err error) {
-	epochs, epochsKey, reportKey := hello.Epochs, hubEpochsKey+getHubKeySuffix(hello), hubRollbackKey+getHubKeySuffix(hello)
+func (l *link) detectHubRollback(epochs []protocol.Epoch) (epochID uint64, err error) {
 	var seenIDs, currentIDs []uint64
-	if _, err := l.database.DecodeMetadata(epochsKey, &seenIDs); err != nil {
+	if _, err := l.database.DecodeMetadata(hubEpochsKey, &seenIDs); err != nil {
 		return 0, err
 	}
-	if _, err := l.database.DecodeMetadata(reportKey, &epochID); err != nil {
+	if _, err := l.database.DecodeMetadata(hubRollbackKey, &epochID); err != nil {
 		return 0, err
 	}
 	sharedIndex := -1
@@ -101,11 +78,11 @@ func (l *link) detectHubRollback(hello *protocol.Hello) (epochID uint64, err err
 			return epochID, err
 		}
 		if isAhead || sharedID != seenIDs[len(seenIDs)-1] {
-			epochID, entries = sharedID, append(entries, store.EncodeMetadata(reportKey, sharedID))
+			epochID, entries = sharedID, append(entries, store.EncodeMetadata(hubRollbackKey, sharedID))
 		}
 	}
 	if !slices.Equal(seenIDs, currentIDs) {
-		entries = append(entries, store.EncodeMetadata(epochsKey, currentIDs))
+		entries = append(entries, store.EncodeMetadata(hubEpochsKey, currentIDs))
 	}
 	if entries != nil {
 		err = l.database.PutMetadataLazily(entries...)
@@ -113,37 +90,24 @@ func (l *link) detectHubRollback(hello *protocol.Hello) (epochID uint64, err err
 	return epochID, err
 }
 
-// AcceptRollbackReport takes a depot's statement that the database of handle has lost changes or epochs. It is logged at most once
-// for each start of the database, and not if that knows of the loss. A hub with a link ignores it once it has a witness.
-func (n *Node) AcceptRollbackReport(handle *store.Handle, query url.Values) error {
-	database := handle.Database()
-	if handle.Access().Tier == store.TierDevice {
-		return ErrNotAWitness
-	}
-	epochID, err := strconv.ParseUint(query.Get(epochParameter), 16, 64)
-	if err != nil {
-		return fmt.Errorf("%w: expected `epoch` as up to 16 hexadecimal digits", ErrInvalidRequest)
-	}
-	g := n.gates.getGates()[database.Name()]
-	if g != nil && g.link != nil && !g.verdict.Load().AwaitsWitness {
+// AcceptRollbackReport takes a depot's statement that database has lost changes or epochs after those that it has of epochID.
+// It has an effect at most once for each start of the database, and none if the database has a link or knows of that loss.
+func (n *Node) AcceptRollbackReport(database *store.Database, epochID uint64, reporter string) error {
+	if n.getLink(database.Name()) != nil {
 		return nil
 	}
 	if isRenewed, err := database.RenewIncarnationAfter(epochID); err != nil || !isRenewed {
 		return err
 	}
 	n.logger.Error("database is older than a depot has seen it; documents may be missing or stale until every device has synced",
-		"database", database.Name(), "depot", handle.Access().Name)
-	n.handleRollback()
-	if g == nil {
-		return nil
-	}
-	return g.applyEvent(readiness.RollbackReported{})
+		"database", database.Name(), "depot", reporter)
+	n.countRollback()
+	return nil
 }
 
-// handleRollback follows the evidence that the disk is old. It raises the alarm if the directory had been stopped for so long that no other node may have what it lacks.
-func (n *Node) handleRollback() {
+// countRollback also raises the alarm if the directory had been stopped for so long that no other node may have what it lacks.
+func (n *Node) countRollback() {
 	n.counters.rollbacks.Add(1)
-	n.replications.SuspendResumed()
 	if !n.resumedStateTime.IsZero() {
 		if err := n.store.ReportCopy(n.resumedStateTime); err != nil {
 			n.logger.Warn("cannot tell whether the old disk exceeds a retention", "error", err)

@@ -1,8 +1,6 @@
 package node
 
 import (
-	"fmt"
-	"net/url"
 	"testing"
 	"time"
 
@@ -37,7 +35,7 @@ func TestReportedRollbackAfterALongDowntimeRaisesTheAlarm(t *testing.T) {
 		if damage := hub.store.Damage(); damage != nil {
 			t.Errorf("%+v: Damage() = %v before the report, expected nil", test, damage)
 		}
-		require.NoError(t, hub.AcceptRollbackReport(database.WithAccess(store.FullAccess), url.Values{epochParameter: {fmt.Sprintf("%x", epochID)}}))
+		require.NoError(t, hub.AcceptRollbackReport(database, epochID, "depot"))
 		if damage := hub.store.Damage(); (damage != nil) != test.expectsAlarm {
 			t.Errorf("%+v: Damage() = %v after the report", test, damage)
 		}
@@ -50,7 +48,7 @@ func TestDepotDetectsTheRollbackOfAHubAtAnotherAddress(t *testing.T) {
 	depot.SetOnline(false)
 	for index, serverURL := range []string{"https://hub.invalid", "https://replacement.invalid"} {
 		epochs := []protocol.Epoch{{ID: 1, FirstSequence: 1}, {ID: uint64(2 + index), FirstSequence: 5}}
-		depot.getLink("orders").prepareRollbackReport(serverURL, &protocol.Hello{Role: string(RoleHub), Epochs: epochs})
+		depot.getLink("orders").reportHubRollback(serverURL, &protocol.Hello{Role: string(RoleHub), Epochs: epochs})
 	}
 	var epochID uint64
 	if _, err := database.DecodeMetadata(hubRollbackKey, &epochID); err != nil || epochID != 1 {

@@ -56,7 +56,6 @@ type incomingSession struct {
 	// reverse is set if the client is a peer hub, and notices if it accepts them. Both need link.
 	reverse *peerSession
 	notices *noticeClient
-	witness *witnessSession
 }
 
 // ServeSync runs the accepting side of a session and closes conn. Cancelling ctx ends it.
@@ -98,7 +97,7 @@ func (n *Node) StartSync(ctx context.Context, conn net.Conn, handle *store.Handl
 	}
 	unrecoveredSources, _ := handle.Database().UnrecoveredSources()
 	options.MayLackAnyDocument = n.GetVerdict(name).Documents == readiness.ServeHeld
-	options.MayLackDocuments = unrecoveredSources != nil || options.MayLackAnyDocument || n.GetVerdict(name).AwaitsWitness
+	options.MayLackDocuments = unrecoveredSources != nil || options.MayLackAnyDocument
 	options.OnHello, options.OnAcknowledgement, options.OnProgress = s.handleHello, s.handleAcknowledgement, s.handleProgress
 	options.OnSubscribe, options.StartNotices, options.OnUnconfirmedRemovals = s.handleSubscribe, s.startNotices, s.handleUnconfirmedRemovals
 	n.addReplicas(&options)
@@ -128,8 +127,7 @@ func (s *incomingSession) handleHello(peer *protocol.Hello) error {
 	// Hubs are served during recovery, or two empty ones would wait for each other. One whose
 	// credential cannot be judged yet has read access to authDatabase only.
 	isHub := peer.Peer || peer.ReplicaID != 0 && peer.Role == string(RoleHub) && (trusted || access.ReadAll && database.Name() == authDatabase)
-	isWitness := s.isFromServerLink(peer) && n.GetVerdict(database.Name()).AdmitsWitnesses && n.CheckReady(authDatabase) == nil
-	if err := n.CheckReady(database.Name()); err != nil && !isHub && !isWitness {
+	if err := n.CheckReady(database.Name()); err != nil && !isHub {
 		return &replicate.RefusalError{Code: protocol.CloseNotReady, Reason: err.Error()}
 	}
 	// Pushed credentials, like pulled ones, bring a signing key before the revocations of its tokens.
@@ -166,7 +164,6 @@ func (s *incomingSession) handleHello(peer *protocol.Hello) error {
 			return errReconnect
 		}
 	}
-	s.witness = s.startWitnessSession()
 	return nil
 }
 
@@ -222,7 +219,6 @@ func (s *incomingSession) handleAcknowledgement(m *protocol.Acknowledgement) {
 		s.reverse.recordAcknowledgement(m)
 	}
 	s.device.RecordAcknowledgement(m.Through)
-	s.witness.recordAcknowledgement()
 }
 
 func (s *incomingSession) handleProgress(progress replicate.Progress) {
@@ -233,7 +229,6 @@ func (s *incomingSession) handleProgress(progress replicate.Progress) {
 	} else {
 		s.device.RecordProgress(progress)
 	}
-	s.witness.recordProgress(&progress.Pull)
 	if !s.hasUploaded && progress.Pull.Settled && progress.Pull.DeferredCount == 0 && s.peer.Sends && s.peer.ReplicaID != 0 {
 		s.hasUploaded = true
 		s.node.endFormerAccess(s.handle)

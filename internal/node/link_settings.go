@@ -143,7 +143,7 @@ func (n *Node) startLinks() error {
 	for _, name := range n.store.DatabaseNames() {
 		// A tablet does not use authDatabase, and must not vouch for it in a directory that becomes a server again.
 		if n.gates.getGates()[name] == nil && (name != authDatabase || n.options.Role != RoleTablet) {
-			if err := n.resumeUnlinkedDatabase(name); err != nil {
+			if err := n.clearRecovery(name); err != nil {
 				return err
 			}
 		}
@@ -234,8 +234,7 @@ func (n *Node) RemoveLink(name string) error {
 	}
 	n.deleteLink(name)
 	n.httpClient.SetAuthority(name, nil, nil)
-	isHub := func(_ string, record witnessRecord) bool { return record.IsHub }
-	return errors.Join(forgetWitnesses(database, isHub), n.clearRecovery(name), n.updateAuthLink())
+	return errors.Join(n.clearRecovery(name), n.updateAuthLink())
 }
 
 // Links returns the links, with their credentials, in order of database name.

@@ -133,9 +133,6 @@ func (n *Node) OverrideRecovery(name string) error {
 	}
 	for _, gated := range []string{name, authDatabase} {
 		if g := n.gates.getGates()[gated]; g != nil {
-			if g.verdict.Load().AwaitsWitness {
-				err = errors.Join(err, n.forgetAbsentWitnesses(g.database))
-			}
 			err = errors.Join(err, g.applyEvent(readiness.Overridden{}))
 		}
 	}

@@ -135,22 +135,18 @@ func (o *sessionObserver) observeHello(peer *protocol.Hello) error {
 	if l.signedRevocationTargets != nil && peer.Role == string(RoleHub) {
 		l.requestSignedRevocationReturn(o.session.serverURL)
 	}
-	l.node.recordWitness(l.database, peer.Name, peer)
-	_ = l.database.NoteContact() // A node on a full disk must sync.
+	defer l.reportHubRollback(o.session.serverURL, peer) // Its reads must not delay the gate.
+	_ = l.database.NoteContact()                         // A node on a full disk must sync.
 	evidence := l.collectEvidence(peer)
 	missingChannels := replicate.FindMissingChannels(l.settings.Channels, peer)
 	o.partialServers[o.session.serverURL] = len(missingChannels) > 0
 	o.lacksOnlyGrants = len(missingChannels) > 0 && (o.lacksOnlyGrants || peer.SentChannels != nil &&
 		!slices.ContainsFunc(missingChannels, func(channel string) bool { return slices.Contains(peer.SentChannels, channel) }))
 	// A server that lacks a channel cannot tell that this database is complete.
-	var event readiness.Event = evidence
-	if !o.isAdditional && len(missingChannels) == 0 {
-		event = readiness.Answered{Source: o.source, Evidence: evidence}
+	if o.isAdditional || len(missingChannels) > 0 {
+		return l.gate.applyEvent(evidence)
 	}
-	if err := l.gate.applyEvent(event); err != nil {
-		return err
-	}
-	return l.reportBeforeUpload(o.session.serverURL, peer)
+	return l.gate.applyEvent(readiness.Answered{Source: o.source, Evidence: evidence})
 }
 
 // isExhausted tells that no server can supply the channels that the partial ones lack.

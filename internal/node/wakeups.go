@@ -26,30 +26,13 @@ func (n *Node) SetOnline(online bool) {
 	if !online || !wasOnline {
 		return
 	}
-	for _, l := range n.listLinks() {
+	n.mutex.Lock()
+	links := slices.Collect(maps.Values(n.links))
+	n.mutex.Unlock()
+	for _, l := range links {
 		for _, group := range l.groups {
 			notify.Send(group.wakeups.Checks)
 		}
-	}
-}
-
-func (n *Node) listLinks() []*link {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	return slices.Collect(maps.Values(n.links))
-}
-
-// wakeDisconnectedLinks follows an answer of serverURL, which may await this node as its witness. The links of the
-// other databases may be waiting for a silent server.
-func (n *Node) wakeDisconnectedLinks(serverURL string) {
-	for _, l := range n.listLinks() {
-		l.mutex.Lock()
-		for _, group := range l.groups {
-			if !group.connected && l.settings.Database != authDatabase && slices.Contains(group.urls, serverURL) {
-				notify.Send(group.wakeups.Edits)
-			}
-		}
-		l.mutex.Unlock()
 	}
 }
 

@@ -53,11 +53,8 @@ type Store struct {
 	random      *rand.ChaCha8
 
 	// catalogSemaphore serializes changes to the set of databases and replacement of the engine.
-	catalogSemaphore   chan struct{}
-	blobStores         map[layout.Keyspace]*blobStore
-	unconfirmedBackups unconfirmedBackups
-	// getPeerCoverageTime is nil until SetPeerCoverage.
-	getPeerCoverageTime func(database string) time.Time
+	catalogSemaphore chan struct{}
+	blobStores       map[layout.Keyspace]*blobStore
 	// bucket is nil without Options.Objects.
 	bucket                    *blob.Bucket
 	objectCollectionSemaphore chan struct{}

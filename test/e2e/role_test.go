@@ -59,8 +59,7 @@ func TestCommandsUseTheStoredRole(t *testing.T) {
 	}
 	require.NoError(t, s.Close())
 
-	launchWithoutWitness(t, hub)
-	runOnNode(t, hub, 0, "override-recovery", database)
+	require.NoError(t, hub.Start(t.Context()))
 	runCLI(t, 0, "", "sync", database, "--data", directory, "--name", "restored")
 	clustertest.WaitUntil(t, func() error { return requireText(runOnNode(t, hub, 0, "devices", database), `(?m)^restored +depot`) })
 

@@ -46,7 +46,7 @@ var requiredLevels = map[level][]string{
 		"POST /{db}/_channel_history", "POST /{db}/_rollback_report", // These also refuse a tablet.
 	},
 	levelAdmin: {
-		"GET /_status", "GET /_utils/api/{path}", "GET /_active_tasks", "POST /_replicate", "PUT /_online", "POST /_acknowledge_damage", "GET /_backup", "PUT /_backup/{id}", "GET /metrics", "GET /_debug/pprof/{path}",
+		"GET /_status", "GET /_utils/api/{path}", "GET /_active_tasks", "POST /_replicate", "PUT /_online", "POST /_acknowledge_damage", "GET /_backup", "GET /metrics", "GET /_debug/pprof/{path}",
 		"PUT,DELETE /{db}", "PUT /{db}/_revs_limit", "PUT /{db}/_security", "POST /{db}/_compact", "POST /{db}/_view_cleanup",
 		"POST /{db}/_sync", "GET /{db}/_sync_status", "GET /{db}/_upload_status/{id}", "GET /{db}/_devices", "GET,PUT,DELETE /{db}/_link", "POST /{db}/_override_recovery",
 		"GET,DELETE /{db}/_refused/{id}", "POST /{db}/_index", "POST /{db}/_index/_bulk_delete", "DELETE /{db}/_index/{path}",

@@ -31,9 +31,7 @@ func checkLongFormerGrants(t *testing.T, areInBackup, hasDepot bool) {
 		if hasDepot && !areInBackup {
 			time.Sleep(quietTime) // The depot receives the only copy that survives.
 		}
-		if hub.restoreBackup(); !hasDepot {
-			hub.requireReply(t, "", "POST /orders/_override_recovery", http.StatusOK, "")
-		}
+		hub.restoreBackup()
 		hub.requireReply(t, token, "GET /orders", http.StatusOK, "")
 		principal, err := hub.process.authenticator.VerifyToken(token)
 		require.NoError(t, err)

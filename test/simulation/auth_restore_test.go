@@ -83,7 +83,6 @@ func TestRestoredHubRebuildsACredentialFromItsToken(t *testing.T) {
 		hub.requireReply(t, "", "DELETE /_credentials/reissued", http.StatusOK, "")
 		tokens := map[string]string{"crew-2 crew-1": hub.replaceCredential(t, "moved", 0, "crew-3"), "": hub.replaceCredential(t, "reissued", 0, "crew-2")}
 		hub.restoreBackup()
-		hub.requireReply(t, "", "POST /orders/_override_recovery", http.StatusOK, "")
 
 		for expected, token := range tokens {
 			hub.requireReply(t, token, "GET /orders", http.StatusOK, "")

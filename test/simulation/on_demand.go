@@ -12,7 +12,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/portmere/coppice/internal/node"
@@ -76,9 +75,7 @@ func (p *process) serveAttachmentRequest(conn net.Conn, _ string, access store.A
 		return
 	}
 	recorder := httptest.NewRecorder()
-	if strings.HasSuffix(request.URL.Path, "/_rollback_report") {
-		err = p.acceptRollbackReport(access, request.URL.Query())
-	} else if handle := p.getReadyHandle(); handle == nil {
+	if handle := p.getReadyHandle(); handle == nil {
 		err = node.ErrNotReady
 	} else {
 		err = p.node.ServeAttachment(p.lifetime, recorder, request.URL.Query(), handle.Database().WithAccess(access))

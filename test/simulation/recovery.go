@@ -3,12 +3,10 @@ package simulation
 import (
 	"context"
 	"math/rand/v2"
-	"net/url"
 	"slices"
 	"time"
 
 	"github.com/portmere/coppice/internal/node"
-	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/simulation/model"
 )
 
@@ -57,17 +55,8 @@ func (f *fleet) checkRecovery(random *rand.Rand) {
 	}
 }
 
-// canDetectOldDisk reports whether r waits for a witness, or the first server that it asks is sure to have seen its latest state.
+// canDetectOldDisk reports whether the first server that r asks is sure to have seen its latest state.
 // A tablet serves without asking, because offline work is its purpose.
 func (r *replica) canDetectOldDisk() bool {
-	return r.role == node.RoleHub || r.role == node.RoleDepot && len(r.link.Upstreams) <= 1 && !r.hasLostDisk
-}
-
-func (p *process) acceptRollbackReport(access store.Access, query url.Values) error {
-	database, err := p.node.Store().Database(databaseName)
-	if err != nil {
-		return err
-	}
-	p.fleet.countEvent("rollback report")
-	return p.node.AcceptRollbackReport(database.WithAccess(access), query)
+	return r.role != node.RoleTablet && len(r.link.Upstreams) <= 1 && !r.hasLostDisk
 }

@@ -49,8 +49,6 @@ type Manager struct {
 	// configurationMutex serializes changes of the continuous replications. It is a channel because it
 	// is held while sessions end.
 	configurationMutex chan struct{}
-	// isDiskOld is set by SuspendResumed, which may precede Resume. configurationMutex guards it.
-	isDiskOld bool
 
 	mutex        sync.Mutex
 	replications map[string]*replication

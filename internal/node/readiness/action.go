@@ -19,18 +19,14 @@ type StoreCompletion struct{}
 // StoreBlock stores Config.BlockReason.
 type StoreBlock struct{ Reason string }
 
-// StoreOldDisk stores Config.IsDiskOld.
-type StoreOldDisk struct{ IsOld bool }
-
 // Timer names a timeout of the machine.
 type Timer string
 
 // The timers.
 const (
-	TimerDelivery   Timer = "delivery"
-	TimerRetry      Timer = "retry"
-	TimerDepots     Timer = "depots"
-	TimerReconnects Timer = "reconnects"
+	TimerDelivery Timer = "delivery"
+	TimerRetry    Timer = "retry"
+	TimerDepots   Timer = "depots"
 )
 
 // StartTimer asks for TimerExpired after Duration.
@@ -58,7 +54,6 @@ func (StoreRecovery) isAction()     {}
 func (RecordRollback) isAction()    {}
 func (StoreCompletion) isAction()   {}
 func (StoreBlock) isAction()        {}
-func (StoreOldDisk) isAction()      {}
 func (StartTimer) isAction()        {}
 func (Pull) isAction()              {}
 func (AwaitDepots) isAction()       {}

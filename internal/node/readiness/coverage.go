@@ -40,7 +40,7 @@ func (m *Machine) hasPulledEverySource() bool {
 
 func (m *Machine) announceCoverage() *Coverage {
 	switch {
-	case m.phase != phaseServing || m.isCopy || m.witnesses.isActive:
+	case m.phase != phaseServing || m.isCopy:
 		return new(m.computeCoverage())
 	case m.isEmpty || m.blockReason != "":
 		// The hub waits for nobody, but cannot vouch for any other hub's data.

@@ -2,7 +2,6 @@ package readiness
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/portmere/coppice/internal/backoff"
@@ -64,13 +63,6 @@ type Config struct {
 	HasCaughtUp  bool
 	// BlockReason, if not empty, tells why the revocations of a reachable source were not applied.
 	BlockReason string
-
-	// NeedsWitness tells that the database is that of a hub which has had a peer or a depot, and has heard from none since its node started.
-	NeedsWitness bool
-	// Witnesses names those depots.
-	Witnesses []string
-	// IsDiskOld tells that a restore, a repair or a depot has shown such a database to lack changes.
-	IsDiskOld bool
 }
 
 type phase int
@@ -94,7 +86,6 @@ type Machine struct {
 	blockReason   string
 	isOverridden  bool
 	expiredTimers map[Timer]bool
-	witnesses     witnessWait
 
 	// actions collects the result of the running Step.
 	actions []Action
@@ -105,7 +96,6 @@ func New(config Config) *Machine {
 	m := &Machine{
 		config: config, isEmpty: config.IsEmpty || config.IsNew, isCopy: config.IsCopy, hasCaughtUp: config.HasCaughtUp,
 		hasLostData: config.IsRecovering, blockReason: config.BlockReason, expiredTimers: map[Timer]bool{},
-		witnesses: witnessWait{isActive: config.NeedsWitness, isDiskOld: config.IsDiskOld, absentNames: slices.Clone(config.Witnesses)},
 	}
 	for _, serverCount := range config.ServerCounts {
 		m.sources = append(m.sources, &source{serverCount: serverCount, coverages: map[string]Coverage{}})
@@ -125,7 +115,6 @@ func (m *Machine) Step(event Event) []Action {
 	admittedClients := m.chooseAdmission().AdmitsClients()
 	event.apply(m)
 	m.advancePhase()
-	m.advanceWitnessWait()
 	m.requestPulls()
 	switch admitsClients := m.chooseAdmission().AdmitsClients(); {
 	case admittedClients && !admitsClients:
@@ -251,9 +240,6 @@ func (e Answered) apply(m *Machine) {
 	s := m.sources[e.Source]
 	s.contact, s.hasAnswered, s.isFollowing, s.failureReason = contactEstablished, true, false, ""
 	s.round.sawSession, s.previousRound = true, round{}
-	if e.DocumentCount > 0 {
-		m.recordWitnessAnswer()
-	}
 }
 
 func (e Delivered) apply(m *Machine) {
@@ -359,11 +345,8 @@ func (DiskRolledBack) apply(m *Machine) {
 
 func (e TimerExpired) apply(m *Machine) {
 	m.expiredTimers[e.Timer] = true
-	switch e.Timer {
-	case TimerDepots:
+	if e.Timer == TimerDepots {
 		DepotsReported{}.apply(m)
-	case TimerReconnects:
-		m.witnesses.isWindowOpen = false
 	}
 }
 
@@ -376,7 +359,6 @@ func (DepotsReported) apply(m *Machine) {
 // The override of a block lasts until a source delivers, with other unapplied records or none, or the link restarts.
 func (Overridden) apply(m *Machine) {
 	m.complete()
-	m.endWitnessWait()
 	if m.blockReason != "" {
 		m.setBlock("")
 		m.isOverridden = true
