@@ -170,7 +170,7 @@ func (a *admitter) issueCreation() Reason {
 	if mayBeCopy || !a.server.Access.mayCreate(creation.Channels) || !isRead && a.sender.mayReadAny(creation.Channels) {
 		return ReasonNotServed
 	}
-	if isClaimed {
+	if isClaimed && !creation.IsDerived() {
 		creation.IsReadByAuthor = creation.IsReadByAuthor && isRead
 	} else {
 		// The author is the client itself, so that its creation is the same through every forwarder.
@@ -182,7 +182,7 @@ func (a *admitter) issueCreation() Reason {
 }
 
 func newCreation(request Assignment, author string, isReadByAuthor bool) Assignment {
-	creation := Assignment{Channels: request.Channels, Author: author, IsReadByAuthor: isReadByAuthor}
+	creation := Assignment{Channels: request.Channels, Author: author, IsReadByAuthor: isReadByAuthor, IsMigrated: request.IsMigrated}
 	if request.Revision.Generation > 1 {
 		creation.Revision = request.Revision
 	}
@@ -234,9 +234,12 @@ func (a *admitter) issueMoves(requests []Assignment) (reason Reason) {
 		if a.server.IsHub && a.push.Kind == KindWrite {
 			move.Number = computeHubNumber(current.Number)
 		}
+		if request.IsMigrated && request.Number > move.Number {
+			move.Number, move.IsMigrated = request.Number, true
+		}
 		reason = ReasonNone
 		switch {
-		case slices.Equal(move.Channels, move.Source):
+		case slices.Equal(move.Channels, move.Source) && !request.IsMigrated:
 		case !a.sender.IsHolder(current.Channels) && (!a.sender.isAuthor(current) || !a.push.HasEveryEdit):
 			if a.push.Kind == KindWrite || a.push.Kind == KindStock && !a.sender.isAuthor(current) && a.push.isDescendant(move.Revision, current.Revision) {
 				return ReasonMoveForbidden

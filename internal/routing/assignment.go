@@ -35,17 +35,23 @@ type Assignment struct {
 	IsReadByAuthor bool
 	// IsFinal is set if a hub has issued it. Otherwise it is provisional.
 	IsFinal bool
+	// IsMigrated is set if it was derived from the routing of release 0.4.0. See migrated.go.
+	IsMigrated bool
 	// Time is the issuer's clock, in Unix milliseconds. It decides only between equal numbers.
 	Time uint64
 }
 
 func (a Assignment) isBasedOn(base Assignment) bool {
+	if a.IsMigrated {
+		return a.Number > base.Number
+	}
 	return a.Number == base.Number+1 && slices.Equal(a.Source, base.Channels)
 }
 
 // compareRanks orders assignments by ascending number, and within a number the one that holds first. It is a total order.
 func compareRanks(left, right Assignment) int {
-	if order := cmp.Or(cmp.Compare(left.Number, right.Number), compareTrueFirst(left.IsFinal, right.IsFinal), cmp.Compare(left.Time, right.Time)); order != 0 {
+	if order := cmp.Or(cmp.Compare(left.Number, right.Number), compareTrueFirst(left.IsFinal, right.IsFinal),
+		compareTrueFirst(!left.IsMigrated, !right.IsMigrated), cmp.Compare(left.Time, right.Time)); order != 0 {
 		return order
 	}
 	return cmp.Or(compareEffects(left, right), cmp.Compare(left.Author, right.Author), compareRevisions(left.Revision, right.Revision))
@@ -56,7 +62,7 @@ func compareEffects(left, right Assignment) int {
 	if left.Number != right.Number {
 		return cmp.Compare(left.Number, right.Number)
 	}
-	order := cmp.Or(slices.Compare(left.Source, right.Source), slices.Compare(left.Channels, right.Channels))
+	order := cmp.Or(slices.Compare(left.Source, right.Source), slices.Compare(left.Channels, right.Channels), compareTrueFirst(!left.IsMigrated, !right.IsMigrated))
 	if left.Number > 0 {
 		return order
 	}

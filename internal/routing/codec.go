@@ -30,6 +30,7 @@ const (
 	assignmentIsReadByAuthor
 	assignmentHasRevision
 	assignmentHasAuthor
+	assignmentIsMigrated
 	assignmentFlagMask = 1<<iota - 1
 	requestFlagMask    = assignmentIsMove | assignmentHasRevision
 )
@@ -39,9 +40,9 @@ const (
 	minDeletionBytes   = 10
 )
 
-// Digest identifies s without its requests. It is 0 only if s has nothing else.
+// Digest identifies s without its requests. It is 0 if s has nothing else, or if every assignment is migrated.
 func (s State) Digest() uint64 {
-	if len(s.History)+len(s.Assignments)+len(s.Deletions) == 0 {
+	if len(s.History)+len(s.Assignments)+len(s.Deletions) == 0 || s.isMigrated() {
 		return 0
 	}
 	var buffer [256]byte
@@ -79,7 +80,8 @@ func appendAssignments(dst []byte, assignments []Assignment, history []string) [
 	for _, assignment := range assignments {
 		isMove, hasRevision, hasAuthor := assignment.Number > 0, assignment.Revision.Generation > 0, assignment.Author != ""
 		dst = append(dst, selectFlag(isMove, assignmentIsMove)|selectFlag(hasRevision, assignmentHasRevision)|selectFlag(hasAuthor, assignmentHasAuthor)|
-			selectFlag(assignment.IsFinal, assignmentIsFinal)|selectFlag(assignment.IsReadByAuthor, assignmentIsReadByAuthor))
+			selectFlag(assignment.IsFinal, assignmentIsFinal)|selectFlag(assignment.IsReadByAuthor, assignmentIsReadByAuthor)|
+			selectFlag(assignment.IsMigrated, assignmentIsMigrated))
 		if isMove {
 			dst = appendChannels(binary.AppendUvarint(dst, assignment.Number), assignment.Source, history)
 		}
@@ -162,6 +164,7 @@ func (d *decoder) readAssignments(count uint64, history []string, flagMask byte)
 	for index := range assignments {
 		assignment, flags := &assignments[index], d.ReadUint8()
 		assignment.IsFinal, assignment.IsReadByAuthor = flags&assignmentIsFinal != 0, flags&assignmentIsReadByAuthor != 0
+		assignment.IsMigrated = flags&assignmentIsMigrated != 0
 		if flags&assignmentIsMove != 0 {
 			assignment.Number, assignment.Source = d.ReadUvarint(), d.readChannels(history)
 			if assignment.Number == 0 || assignment.Number > MaxNumber || assignment.IsReadByAuthor {

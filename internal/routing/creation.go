@@ -28,6 +28,9 @@ func HaveDistinctCreations(left, right State) bool {
 			if (first.Author == second.Author || first.IsReadByAuthor && second.IsReadByAuthor) && slices.Equal(first.Channels, second.Channels) {
 				return false
 			}
+			if isSameMigratedCreation(first, second, left.History, right.History) {
+				return false
+			}
 		}
 	}
 	return left.IsAssigned() && right.IsAssigned()
