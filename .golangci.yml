@@ -108,6 +108,17 @@ linters:
             - pkg: net
             - pkg: os
             - pkg: time
+        routing:
+          list-mode: lax
+          files: ["${config-path}/internal/routing/*.go", "!$test"]
+          allow:
+            - github.com/portmere/coppice/internal/binread
+          deny:
+            - pkg: github.com/portmere/coppice
+            - pkg: github.com/cockroachdb/pebble
+            - pkg: net
+            - pkg: os
+            - pkg: time
     govet:
       enable: [nilness, unusedwrite]
     errcheck:
