@@ -122,7 +122,6 @@ func TestDroppedDocumentLeavesOnlyItsEvictionMarker(t *testing.T) {
 		pending := hub.putAttachments("a", "crew", "complete", "partial")
 		downloadAttachment(t, hub.Handle, tablet.Handle, "a", pending[0], pending[0].Length)
 		downloadAttachment(t, hub.Handle, tablet.Handle, "a", pending[1], 3)
-		require.NoError(t, tablet.db.UpdateAttestations([]string{"a"}, true, func(string, [][]byte) [][]byte { return [][]byte{{1}} }))
 		require.NoError(t, tablet.db.WithAccess(crewAccess).StageBodies("a", []StagedBody{{Revision: parsePath(t, "9-a")[0], Body: []byte("{}")}}))
 
 		hub.put("a", "reassigned", "other")

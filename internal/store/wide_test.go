@@ -158,7 +158,7 @@ func TestFailedTransactionDiscardsCachedState(t *testing.T) {
 	edit := newEdit("wide", f.getLeaves("wide")[0], "lost", "crew")
 	require.ErrorIs(t, f.db.update([]string{"wide"}, new(durabilityPoint), func(tx *transaction) error {
 		require.NoError(t, tx.load(tx.byID["wide"]))
-		_, err := f.applyEdit(tx, tx.byID["wide"], &edit)
+		_, err := f.applyRoutedEdit(tx, tx.byID["wide"], &edit)
 		require.NoError(t, err)
 		return errAborted
 	}), errAborted)

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/node"
-	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/simulation/model"
 )
@@ -165,7 +164,7 @@ func (f *fleet) checkAgreement(state fleetState) error {
 // computeCurrentChannels derives the channels of a document without a conflict from the model. Those of
 // any other depend on the order of events; checkReassignment verifies them.
 func computeCurrentChannels(o *observation) []string {
-	if live := o.listLiveLeaves(); len(live) == 1 && !o.isForced && !o.hasDeleteConflict {
+	if live := o.listLiveLeaves(); len(live) == 1 && !o.hasChannelConflict && !o.hasDeleteConflict {
 		return live[0].Channels
 	}
 	return o.currentChannels
@@ -181,10 +180,6 @@ func (r *replica) isPushForbidden(access store.Access, client, hub *observation)
 		return false
 	}
 	if hub.leaves != nil && !model.Intersects(hub.history, access.Read) {
-		return true
-	}
-	// A substitute channel permits no write to a document that has a real one.
-	if confirmed := listConfirmedChannels(hub); len(confirmed) > 0 && !access.WriteAll && !model.Intersects(confirmed, access.Read) {
 		return true
 	}
 	leaves := client.listStoredLeaves()
@@ -208,20 +203,6 @@ func (r *replica) isPushForbidden(access store.Access, client, hub *observation)
 			return !slices.Contains(hub.history, channel) && !slices.Contains(access.Write, channel)
 		})
 	})
-}
-
-// listConfirmedChannels does not believe that a channel is unconfirmed if a revision names it and no stock peer has written any.
-func listConfirmedChannels(o *observation) []string {
-	unconfirmed := o.unconfirmedChannels
-	for _, leaf := range o.leaves {
-		for revision := leaf; revision != nil; revision = revision.Parent {
-			if revision.IsImported {
-				return revtree.SubtractChannels(o.history, o.unconfirmedChannels)
-			}
-			unconfirmed = slices.DeleteFunc(slices.Clone(unconfirmed), func(channel string) bool { return slices.Contains(revision.Channels, channel) })
-		}
-	}
-	return revtree.SubtractChannels(o.history, unconfirmed)
 }
 
 func (f *fleet) checkUnchanged(previous, current fleetState) error {

@@ -18,14 +18,11 @@ type observation struct {
 	sequence                 uint64
 	digest                   revtree.Digest
 	history, currentChannels []string
-	unconfirmedChannels      []string
 	bodies                   []string // indexed like leaves
 	// hiddenLeaves are those of a missing document whose state the node still keeps.
-	hiddenLeaves                model.Frontier
-	isForced, hasDeleteConflict bool
-	assignmentNumber            uint64
-	assignment                  revtree.Assignment
-	versionVector               revtree.VersionVector
+	hiddenLeaves                          model.Frontier
+	hasChannelConflict, hasDeleteConflict bool
+	versionVector                         revtree.VersionVector
 	// isIncompleteOnHub is set by observeFleet for a hidden document whose content the first hub reports as missing.
 	isIncompleteOnHub bool
 }
@@ -42,11 +39,9 @@ func (o *observation) listLiveLeaves() model.Frontier {
 func readState(handle *store.Handle, id string) (o observation, leaves []model.Leaf, err error) {
 	err = handle.View(id, func(stored *store.Document) error {
 		state := stored.State
-		o = observation{sequence: stored.Sequence, digest: state.Digest(), history: cloneStrings(state.ChannelHistory()), currentChannels: cloneStrings(state.CurrentChannels())}
-		o.assignment, o.versionVector = state.Assignment(), slices.Clone(state.VersionVector())
-		o.unconfirmedChannels = cloneStrings(state.ListUnconfirmedChannels())
-		o.assignmentNumber, o.assignment.Channels = o.assignment.Number, cloneStrings(o.assignment.Channels)
-		o.isForced, o.hasDeleteConflict, leaves = state.Assignment().IsForced, state.HasDeleteConflict(), nil
+		o = observation{sequence: stored.Sequence, digest: state.Digest(), history: cloneStrings(revtree.UnionChannels(state.Routing().History, state.CurrentChannels())), currentChannels: cloneStrings(state.CurrentChannels())}
+		o.versionVector = slices.Clone(state.VersionVector())
+		o.hasChannelConflict, o.hasDeleteConflict, leaves = state.Conflicts().HasChannelConflict, state.HasDeleteConflict(), nil
 		for _, leaf := range state.Leaves() {
 			loaded, err := stored.LoadLeaf(leaf)
 			if err != nil {

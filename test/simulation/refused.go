@@ -125,39 +125,10 @@ func (r *replica) isRefused(client, hub *observation) bool {
 				return slices.Contains(current.Read, channel) && !slices.Contains(former.Write, channel) && !slices.Contains(hub.history, channel)
 			})
 	}
-	return r.isForbidden(current, client, hub) &&
+	return r.isPushForbidden(current, client, hub) &&
 		!slices.ContainsFunc(r.listFormerAccess(), func(former store.Access) bool {
-			return !r.isForbidden(former, client, hub) && !isForeignTombstone(former)
+			return !r.isPushForbidden(former, client, hub) && !isForeignTombstone(former)
 		})
-}
-
-// serverIncrement is the step of a server's assignment numbers.
-const serverIncrement = 256
-
-// isForbidden extends isPushForbidden to a fleet without attestations. There a tablet that may not read
-// the hub's state cannot prove a server's reassignment that the hub lacks.
-func (r *replica) isForbidden(access store.Access, client, hub *observation) bool {
-	isUnproven := r.role == node.RoleTablet && !r.fleet.configuration.HasAttestations && !access.ReadAll && hub.leaves != nil &&
-		!model.Intersects(hub.currentChannels, access.Read) && client.assignmentNumber/serverIncrement > hub.assignmentNumber/serverIncrement
-	return isUnproven && needsProof(client, hub) || r.isPushForbidden(access, client, hub)
-}
-
-// needsProof is false for a state that a hub accepts with any assignment: an unrelated creation, one that
-// supersedes the hub's, and one that is concurrent with a server's reassignment.
-func needsProof(client, hub *observation) bool {
-	isHubLive := len(hub.listLiveLeaves()) > 0
-	isRelated := slices.ContainsFunc(client.leaves, func(leaf *model.Revision) bool {
-		for leaf.Parent != nil {
-			leaf = leaf.Parent
-		}
-		return slices.ContainsFunc(hub.leaves, func(other *model.Revision) bool { return other.DescendsFrom(leaf) })
-	})
-	isSuperseding := len(client.leaves.ListUncovered(hub.leaves)) == 0 && client.versionVector.Dominates(hub.versionVector) &&
-		!slices.ContainsFunc(hub.leaves, func(leaf *model.Revision) bool {
-			return slices.Contains(client.leaves, leaf) && (!leaf.Deleted || !isHubLive)
-		})
-	isConcurrentWithServer := hub.assignmentNumber%serverIncrement == 0 && !client.versionVector.IncludesAssignment(hub.assignment)
-	return (isRelated || !isHubLive) && !isSuperseding && !isConcurrentWithServer
 }
 
 // checkDelivered requires that a state which the replica's own grants allow has reached the hub, even if

@@ -51,7 +51,7 @@ func (p *process) deriveStatus(state fleetState) expectedStatus {
 			f.counters["status with a refusal"]++
 		}
 		for _, r := range f.replicas {
-			expected.hasForbiddenPush = expected.hasForbiddenPush || r.isForbidden(r.getAccess(), state[r][d.index], hub)
+			expected.hasForbiddenPush = expected.hasForbiddenPush || r.isPushForbidden(r.getAccess(), state[r][d.index], hub)
 		}
 	}
 	if access := p.getAccess(); !access.ReadAll && p.link.Channels != nil {
