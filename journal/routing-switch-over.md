@@ -1,7 +1,21 @@
 # Switching the store to package routing
 
-**State: unfinished.** The store calls package `routing` instead of `residency`, but the old tests are not ported, no simulation
-seed has run, and neither bytes nor CPU were measured. The reasons below are arguments, not measurements.
+**State: unfinished.** The store calls package `routing` instead of `residency`. The old tests are not ported, and neither bytes nor CPU
+were measured, so the reasons below are arguments. The first results, at 0ab65517:
+
+| Check | Result |
+|---|---|
+| `routing`, `delta`, `replicate` | Pass |
+| Root package | `TestEveryDocumentIsPendingAfterRepair` fails |
+| `store` | `stale_headers_test.go` and 37 other tests do not compile. Without them, 325 pass and 82 fail |
+| `node`, `httpapi`, real processes | Not run |
+| 30 simulation seeds | 12 fail |
+
+Most failing tests of `store` name deleted rules or import, but these do not: `TestResolve`, `TestGrowthQuotaIsRenewed`,
+`TestUnreadableFileRaisesNoAlarm`, and those of codebooks, inflated counters and the rebuild of wide documents.
+Seeds 14, 19 and 20 report a lost edit, 23 and 25 an unsafe drop, and 9, 17, 18, 24 and 28 no convergence. The checkers do not know pending records,
+which may explain the lost creations. None is diagnosed. In 18 and 24 a tablet keeps its own creation, whose channel is outside the hub's history,
+probably because no removal reaches it.
 
 ## Problem
 
