@@ -38,6 +38,12 @@ type Revision struct {
 	AlternativeBodies []string
 	// IsShown is set once a node has acknowledged or returned the revision.
 	IsShown bool
+	// IsResolution is set for the live revision of a resolution.
+	IsResolution bool
+	// IsWrittenAlone is set once a write that is no resolution has attempted the revision.
+	IsWrittenAlone bool
+	// IsDeletion is set for a tombstone that is known to have left its author no live leaf.
+	IsDeletion bool
 
 	document *Document
 }
