@@ -96,7 +96,7 @@ func (d *Database) newRelayHandle(id string) *Handle {
 
 // newClaimHandle is newRelayHandle for a download that also proves h to have been a reader of id.
 func (h *Handle) newClaimHandle(id string) *Handle {
-	return h.database.WithAccess(Access{Name: "\x00claimed " + string(layout.AppendField(nil, id)) + cmp.Or(h.current, h).getNamespace()})
+	return h.database.WithAccess(Access{Name: "\x00claimed " + string(layout.AppendField(nil, id)) + h.getNamespace()})
 }
 
 // hasBeenReadable reports whether the document has ever had a channel that h reads, or that a former grant did.

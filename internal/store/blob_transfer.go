@@ -25,7 +25,6 @@ func (h *Handle) buildDownloadKey(id string, attachment *revtree.Attachment) lea
 // mayReferToBlob reports whether h has sent the content of a blob, or may read a document that has it.
 // For h, every other blob is absent: knowing a digest must neither grant the content nor show that it is stored.
 func (h *Handle) mayReferToBlob(r *reader, sha [32]byte) (bool, error) {
-	h = cmp.Or(h.current, h) // Former grants allow no read.
 	if h.access.ReadAll {
 		return true, nil
 	}
@@ -58,7 +57,7 @@ func (h *Handle) hasSentBlobFor(id string, attachment *revtree.Attachment) bool 
 	x := &h.database.blobIndex
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	return x.leases.entries[cmp.Or(h.current, h).buildDownloadKey(id, attachment)].isVerified
+	return x.leases.entries[h.buildDownloadKey(id, attachment)].isVerified
 }
 
 // mayReferToAttachment is mayReferToBlob for an attachment of id.

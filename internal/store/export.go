@@ -84,8 +84,7 @@ func (d *Document) exportLeaf(output io.Writer, leaf *revtree.Leaf, isStub map[[
 	if err != nil {
 		return err
 	}
-	if ancestry != nil && (len(ancestry.Fingerprints) > 0 || d.State.DeleteConflictCounter() > 0) {
-		ancestry.DeleteConflictCounter = d.State.DeleteConflictCounter()
+	if ancestry != nil && len(ancestry.Fingerprints) > 0 {
 		routing = revtree.NewFingerprintRouting(*ancestry)
 	}
 	rest := document.AppendJSON(nil, d.ID, leaf, document.RenderOptions{
