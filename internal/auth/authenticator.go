@@ -112,9 +112,6 @@ type Authenticator struct {
 	// attestationSigner holds signingKeys[0] once that is published.
 	attestationSigner atomic.Pointer[AttestationSigner]
 
-	// hasUndecidedAccess is set before IsWithdrawnAfter reads a record that may not have arrived.
-	hasUndecidedAccess atomic.Bool
-
 	bindingMutex sync.Mutex
 	bindings     map[*binding]struct{}
 
@@ -158,7 +155,7 @@ func New(options Options) (*Authenticator, error) {
 	}
 	var ctx context.Context
 	ctx, a.stop = context.WithCancel(context.Background())
-	a.replica = newReplica(options.Logger, a.cancelInvalidBindings, a.reviewUndecidedAccess)
+	a.replica = newReplica(options.Logger, a.cancelInvalidBindings, a.requestPendingReview)
 	if options.Role == RoleTablet {
 		return a, nil
 	}

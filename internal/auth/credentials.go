@@ -19,11 +19,16 @@ type Credential struct {
 	Name   string `json:"name"`
 	Role   Role   `json:"role,omitempty"` // the default is that of the name's previous credential, or else RoleTablet
 	Grants Grants `json:"grants,omitempty"`
+	// Forwarders names the depots that may forward the holder's moves of documents that they do not hold.
+	Forwarders []string `json:"forwarders,omitempty"`
 }
 
 // Validate checks the name, the role and the grants.
 func (c Credential) Validate() error {
 	if err := ValidateName(c.Name); err != nil {
+		return err
+	}
+	if err := validateForwarders(c.Forwarders); err != nil {
 		return err
 	}
 	switch c.Role {
@@ -149,6 +154,9 @@ func (a *Authenticator) addEnrolment(batch *recordBatch, credential Credential, 
 		return claims{}, err
 	}
 	enrolledAt := max(time.Now().UnixMilli(), previous.revocation.value.EnrolledBefore)
+	if credential.Forwarders == nil && previous.isActive() {
+		credential.Forwarders = previous.credential.value.Forwarders
+	}
 	var former []formerGrants
 	validSince := max(1, previous.revocation.value.EnrolledBefore)
 	if previous.isActive() {
@@ -174,7 +182,7 @@ func (a *Authenticator) addEnrolment(batch *recordBatch, credential Credential, 
 		a.addSignedRevocation(batch, reissuePrefix+credential.Name, enrolledAt)
 	}
 	addUpdate(batch, previous.credential, credentialRecord{
-		Role: credential.Role, Grants: credential.Grants, EnrolledAt: enrolledAt,
+		Role: credential.Role, Grants: credential.Grants, Forwarders: credential.Forwarders, EnrolledAt: enrolledAt,
 		IssuerKeyID: a.signingKeys[0].id, FormerGrants: former, ValidSince: validSince, IsReplacement: replace,
 	})
 	return claims{
@@ -239,7 +247,7 @@ func (a *Authenticator) ListCredentials() ([]CredentialInfo, error) {
 			info.IsKeyRevoked = key.Revoked
 		}
 		if !info.IsRecordLost {
-			info.Grants = stored.Grants
+			info.Grants, info.Forwarders = stored.Grants, stored.Forwarders
 		}
 		credentials = append(credentials, info)
 	})

@@ -67,6 +67,7 @@ type credentialRecord struct {
 	EarlierAttestationKeys [][]byte       `json:"earlier_attestation_keys,omitempty"`
 	IssuerKeyID            string         `json:"issuer_key_id"`
 	FormerGrants           []formerGrants `json:"former_grants,omitempty"`
+	Forwarders             []string       `json:"forwarders,omitempty"`
 	// ValidSince is the time of the last revocation of the name that was no replacement, or 1 if there is none.
 	// It is 0 in a record that was rebuilt from a token, or written by version 0.3.0 or earlier.
 	ValidSince int64 `json:"valid_since_ms,omitzero"`

@@ -66,7 +66,7 @@ func (n *Node) CheckSigningKey() error {
 func (n *Node) SetAuthenticator(authenticator *auth.Authenticator) {
 	authenticator.SetPeerCheck(n.checkPeerDelivery)
 	n.authenticator.Store(authenticator)
-	n.store.SetWithdrawalCheck(authenticator.IsWithdrawnAfter)
+	n.store.SetPendingAuthority(pendingAuthority{authenticator, n})
 	// The authenticator may have created authDatabase.
 	if err := n.refreshAuthLink(); err != nil {
 		n.logger.Error("cannot follow the system database", "database", authDatabase, "error", err)

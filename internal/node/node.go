@@ -193,6 +193,7 @@ func startOnStore(options Options, s *store.Store) (*Node, error) {
 		NewAttestor: func(database *store.Database) replicate.Attestor { return clientAttestor{n, database} },
 	})
 	n.supervisor.Go(n.runFlushes)
+	n.supervisor.Go(n.runPendingReviews)
 	n.startObjectStorage()
 	if err := errors.Join(n.replications.DeleteExpiredRelays(), n.startLinks()); err != nil {
 		n.stopTasks()

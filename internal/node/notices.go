@@ -167,6 +167,9 @@ func (r *refusalRelay) publish(handle *store.Handle, epoch uint64, ledger upload
 		next.unlistedCount -= newest.UnlistedRefusalCount
 	}
 	for _, entry := range refusals.Listed {
+		if store.IsPendingRecordID(entry.ID) {
+			continue // Its sender learns of it by store.Handle.ListRefusedUploads.
+		}
 		refusal, err := readRelayedRefusal(handle, ledger, entry)
 		if err == nil {
 			next.listed = append(next.listed, refusal)

@@ -89,6 +89,7 @@ func (l *link) describeServersLocked() uploads.Servers {
 
 func (r *uploadRecorder) recordAcknowledgement(m *protocol.Acknowledgement) {
 	r.recordReplicas(m)
+	defer r.link.followRecordVerdicts(m)
 	r.update(func(stored *storedStatus) {
 		r.raiseUploadedSequence(stored, m.Through)
 		// A one-shot session retries no refusal, so it may report one that the continuous session has resolved.

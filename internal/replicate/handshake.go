@@ -126,6 +126,9 @@ func (s *session) acceptHello(ctx context.Context, message protocol.Message, pro
 		}
 	}
 	s.peer = peer
+	if handle := s.options.Handle; !s.isClient && s.sendsPendingRecords() && handle.Access().IsFull() && handle.Access().Tier == store.TierHub && s.database.Subscription() == nil {
+		s.options.Handle = handle.WithHidden()
+	}
 	s.negotiateHeartbeats()
 	if !s.isClient {
 		if peer.Continuous {

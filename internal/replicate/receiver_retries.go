@@ -103,6 +103,7 @@ func (q *retryQueue) resumeRound() (unrestoredIDs []string, _ error) {
 	slices.SortStableFunc(unrestoredIDs, func(a, b string) int { return cmp.Compare(c.delivery.pending[a], c.delivery.pending[b]) })
 	if !q.hasUpstreamPeer() {
 		q.requestLostAttachments()
+		q.urgentIDs = append(q.urgentIDs, slices.DeleteFunc(q.options.Handle.ListRefusedUploads(), func(id string) bool { return c.deferred[id] != "" })...)
 	} else if q.peer.Role != "hub" {
 		// A depot relays a hub's refusal of a hidden document to the sessions that request it.
 		q.database.ReleaseUnconfirmedRemovals()
@@ -226,14 +227,13 @@ func (q *retryQueue) deferDocument(id string) {
 }
 
 func (q *retryQueue) handleRefusal(id string, err error) {
-	switch previous := q.checkpoint.deferred[id]; {
+	switch {
+	case errors.Is(err, store.ErrWholeStateRequired):
+		q.retryNow(id, reasonStaleHaveSet, func(a *attempt) { a.needsFingerprints, a.staleHaveSetCount = true, maxStaleHaveSets })
 	case errors.Is(err, revtree.ErrFingerprintsOmitted):
 		q.retryNow(id, reasonStaleHaveSet, func(a *attempt) { a.needsFingerprints = true })
 	case errors.Is(err, revtree.ErrStaleHaveSet):
 		q.retryNow(id, reasonStaleHaveSet, func(a *attempt) { a.staleHaveSetCount++ })
-	case errors.Is(err, store.ErrForbidden) && q.attempts[id].count == 0 && (previous == "" || previous == reasonIncomplete):
-		// A hub verifies attestations only for a document that is deferred, so this one stays in transfer.
-		q.retryNow(id, reasonStaleHaveSet, nil)
 	default:
 		q.refuseDocument(id, err.Error())
 	}

@@ -195,6 +195,8 @@ func (f *feedScanner) isSkipped(entry *store.Entry) bool {
 func (f *feedScanner) selectDigest(entry *store.Entry) (digest uint64, isOffered bool) {
 	digest = uint64(entry.Digest)
 	switch {
+	case store.IsPendingRecordID(entry.ID):
+		return digest, f.sendsPendingRecords() && entry.Origin != f.peerOrigins[len(f.peerOrigins)-1]
 	case f.peer.Subscribed && (entry.Departed || entry.Dropped):
 		return 0, true
 	case entry.IsRemovedBySingleCopy && f.local.Subscribed && !slices.Contains(f.peerOrigins, entry.Origin):
@@ -307,3 +309,11 @@ func (f *feedScanner) requestScan() {
 }
 
 func (f *feedScanner) endScanDelay() { f.scanNeeded, f.scanTimer = true, nil }
+
+// sendsPendingRecords is true on a link between hubs, and on one that leads toward them.
+func (s *session) sendsPendingRecords() bool {
+	if s.local.Role == "hub" {
+		return s.peer.Role == "hub" && (s.options.Linked || !s.isClient && s.peer.ReplicaID != 0)
+	}
+	return s.options.Linked && s.peer.Role != tabletRole
+}

@@ -168,3 +168,6 @@ func (s *State) FindSharedGeneration(revisions []RevisionID) uint64 {
 	}
 	return 0
 }
+
+// HasFingerprints reports whether t answers a result of AppendFingerprintHaveSet.
+func (t *Transfer) HasFingerprints() bool { return t.fingerprints != nil }

@@ -49,7 +49,7 @@ func (h *Handle) hasSentBlob(sha [32]byte) bool {
 	x, holder := &h.database.blobIndex, leaseHolder{leaseDownload, h.getNamespace()}
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	return x.leases.containsLease(sha, func(key leaseKey, l lease) bool { return key.leaseHolder == holder && l.isVerified })
+	return h.replay.blobs[sha] || x.leases.containsLease(sha, func(key leaseKey, l lease) bool { return key.leaseHolder == holder && l.isVerified })
 }
 
 // hasSentBlobFor is hasSentBlob for content that h has sent as that of id.
@@ -57,7 +57,7 @@ func (h *Handle) hasSentBlobFor(id string, attachment *revtree.Attachment) bool 
 	x := &h.database.blobIndex
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	return x.leases.entries[h.buildDownloadKey(id, attachment)].isVerified
+	return h.replay.blobs[attachment.SHA256] || x.leases.entries[h.buildDownloadKey(id, attachment)].isVerified
 }
 
 // mayReferToAttachment is mayReferToBlob for an attachment of id.

@@ -46,6 +46,7 @@ func (t *transaction) commit(point *durabilityPoint) error {
 	}
 	point.commitIndex = commitIndex
 	t.logReferences()
+	t.updatePendingIndex()
 	if indexes.needsBuilder {
 		d.noteDefinitionChange()
 	}

@@ -43,6 +43,7 @@ type Database struct {
 	fingerprints  fingerprintStore
 	codebooks     codebookStore
 	compactor     compactor
+	pending       pendingIndex
 	growth        growthLedger
 	deltaBudgets  sync.Map // *delta.Budget by the name of a credential
 	indexes       queryIndexes
@@ -93,7 +94,10 @@ func (s *Store) loadDatabase(e *engine, name string, space layout.Keyspace) (*Da
 	if err := d.loadIndexes(); err != nil {
 		return nil, err
 	}
-	return d, d.loadRefetches()
+	if err := d.loadRefetches(); err != nil {
+		return nil, err
+	}
+	return d, d.loadPendingIndex()
 }
 
 // startEpoch adds a new epoch to batch, which must be durable before d is used.

@@ -24,6 +24,7 @@ type Handle struct {
 	omitsRemovalsThrough uint64
 	// listFormerAccess may be nil.
 	listFormerAccess func() ([]Access, error)
+	replay           replayOptions
 	// staleReadPolicy is nil unless the database is incomplete.
 	staleReadPolicy *StaleReadPolicy
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/revtree"
 )
 
@@ -20,6 +19,7 @@ func (h *Handle) Merge(batch MergeBatch) ([]MergeResult, error) {
 	if err != nil {
 		return nil, err
 	}
+	h.holdRefusedTransfers(&batch, results)
 	h.ignoreIndexDefinitions(batch, results)
 	h.requestLostAttachments(batch, results)
 	return results, nil
@@ -34,7 +34,7 @@ func (h *Handle) mergeBatch(batch MergeBatch) ([]MergeResult, error) {
 			incoming, result := &batch.Documents[index], &results[index]
 			processedCount, t.mayUseReserve = index+1, batch.FromUpstream
 			c := t.byID[incoming.ID]
-			if result.Err = document.ValidateID(c.id); result.Err != nil {
+			if result.Err = h.checkMergedID(c.id, &batch); result.Err != nil {
 				return nil
 			}
 			c.reuseSource(incoming)

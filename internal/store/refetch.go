@@ -166,7 +166,7 @@ func (d *Database) SetSubscription(channels []string) error {
 func (d *Database) markForSubscription(subscription layout.ChannelSet, isWidened bool) error {
 	return d.scanPaged(kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindPointer)), func(key, value []byte) error {
 		h, err := layout.DecodePointer(value)
-		if err != nil || !h.IsVisible() && !isWidened || h.IsVisible() && subscription.MeetsCurrentChannels(h.Channels) {
+		if err != nil || IsPendingRecordID(string(key[layout.KeyPrefixLength:])) || !h.IsVisible() && !isWidened || h.IsVisible() && subscription.MeetsCurrentChannels(h.Channels) {
 			return err
 		}
 		return d.markPending(string(key[layout.KeyPrefixLength:]))

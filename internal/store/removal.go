@@ -129,7 +129,7 @@ func (c *change) isPulledOnly() bool {
 // computeRemovalFlags returns the flags of the next header that concern dropping.
 func (c *change) computeRemovalFlags(subscription layout.ChannelSet) (flags uint64) {
 	isHeld := c.state.LeafCount() > 0
-	if isHeld && c.isHidden {
+	if isHeld && (c.isHidden || IsPendingRecordID(c.id)) {
 		flags |= layout.FlagHidden
 	}
 	if isHeld && subscription != nil && c.isPulledOnly() {

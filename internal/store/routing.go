@@ -57,7 +57,7 @@ func (d *Database) describeServer(c *change) routing.Server {
 // admitChange returns the Admission of push into the loaded document c, or a RefusalError.
 // A former Access counts if it admits a replicated change, or its move, and the present one does not.
 func (h *Handle) admitChange(server routing.Server, c *change, push routing.Push) (routing.Admission, error) {
-	admission := routing.Admit(server, h.access.buildRoutingAccess(), c.state.Routing(), push)
+	admission := h.replay.admitPush(server, h.access, c.state.Routing(), push)
 	requested := push.State.Channels()
 	if len(push.NewLeaves) > 0 {
 		requested = push.NewLeaves[0].Channels
@@ -72,7 +72,7 @@ func (h *Handle) admitChange(server routing.Server, c *change, push routing.Push
 		}
 		for _, access := range former {
 			access.Name = h.access.Name
-			other := routing.Admit(server, access.buildRoutingAccess(), c.state.Routing(), push)
+			other := h.replay.admitPush(server, access, c.state.Routing(), push)
 			if isAsRequested(other) || other.Reason == routing.ReasonNone && admission.Reason != routing.ReasonNone {
 				admission = other
 			}

@@ -11,6 +11,8 @@ import (
 // It returns errCovered instead of refusing a transfer that adds nothing.
 func (h *Handle) routeTransfer(c *change, transfer *revtree.Transfer, batch *MergeBatch) (admission routing.Admission, err error) {
 	switch d := h.database; {
+	case IsPendingRecordID(c.id):
+		return routing.Admission{}, nil
 	case batch.FromUpstream && d.isDownstream() && (d.isTablet() || len(transfer.Routing().Requests) == 0):
 		return d.routePull(c, transfer), nil
 	case d.isTablet():

@@ -152,6 +152,9 @@ func (s *feedScan) addCursor(iterator *kv.Iterator, cursor Cursor) error {
 		if err != nil {
 			return err
 		}
+		if !h.IsVisible() && s.handle.isRemoved(&h) && IsPendingRecordID(string(id)) {
+			return nil
+		}
 		if h.Flags&layout.FlagDeparted != 0 && s.channels.MeetsCurrentChannels(h.Channels) {
 			h.Flags &^= layout.FlagDeparted
 		}

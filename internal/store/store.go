@@ -44,6 +44,9 @@ type Store struct {
 	metrics metrics
 	ballast *ballast
 
+	pendingAuthority atomic.Pointer[PendingAuthority]
+	pendingSignals   chan struct{}
+
 	wideCache wideCache
 	// pathLocks holds a codebook's file from its creation until it is durable.
 	pathLocks lockTable
@@ -126,7 +129,7 @@ func newStore(options Options) (*Store, error) {
 		options: options, tuning: options.getTuning(), random: rand.NewChaCha8(seed), ballast: newBallast(options.FS, options.Directory),
 		catalogSemaphore: make(chan struct{}, 1), collectionSemaphore: make(chan struct{}, 1), blobStores: make(map[layout.Keyspace]*blobStore),
 		blobCollection: semaphore.NewWeighted(math.MaxInt32), abandonedFiles: semaphore.NewWeighted(math.MaxInt32), closing: notify.NewLatch(), closed: make(chan struct{}),
-		alarm: damageAlarm{semaphore: make(chan struct{}, 1)},
+		pendingSignals: make(chan struct{}, 1), alarm: damageAlarm{semaphore: make(chan struct{}, 1)},
 	}
 	s.throttle.metrics = &s.metrics
 	if options.Objects != nil {

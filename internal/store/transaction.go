@@ -245,7 +245,7 @@ func (t *transaction) noteResult(c *change, result revtree.Result) {
 	c.isRewritten = c.isRewritten || result.PathsExtended
 	if result.Changed {
 		c.isModified, c.origin = true, 0
-		if c.previous.IsEvicted() || c.isReplaced || c.isHidden {
+		if (c.previous.IsEvicted() || c.isReplaced || c.isHidden) && !IsPendingRecordID(c.id) {
 			c.markForRefetch(c.evictedVersion)
 			if c.isEvictedVersionReplicated {
 				c.refetch.dropped = c.evictedVersion

@@ -57,7 +57,7 @@ func (d *Database) matchesOffer(offer Offer, pointer *layout.Header) bool {
 }
 
 func (h *Handle) compareOffer(r *reader, offer Offer, pointer *layout.Header, listsLeaves bool, comparison *OfferComparison) error {
-	if !pointer.IsHeld() || !h.read.MeetsHistory(pointer.Channels) && !h.write.MeetsHistory(pointer.Channels) {
+	if !pointer.IsHeld() || !h.readsHidden && IsPendingRecordID(offer.ID) || !h.read.MeetsHistory(pointer.Channels) && !h.write.MeetsHistory(pointer.Channels) {
 		return nil
 	}
 	if h.database.matchesOffer(offer, pointer) {
@@ -208,7 +208,7 @@ func (s *transferSource) buildTransfer(r *reader, request *TransferRequest, poin
 	if s.needsVersionVector(request, pointer) && revtree.IsSketch(request.HaveSet) {
 		return Transfer{Data: revtree.AppendSketchRefusal(nil), IsOwned: true}, nil
 	}
-	if !pointer.Exists() {
+	if !pointer.Exists() || s.handle.isRemoved(pointer) && IsPendingRecordID(request.ID) {
 		return Transfer{}, nil
 	}
 	transfer := Transfer{Sequence: pointer.Sequence, Retained: pointer.IsVisible() && s.subscription.MeetsCurrentChannels(pointer.Channels)}

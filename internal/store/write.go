@@ -20,6 +20,9 @@ func (h *Handle) Write(edits []Edit) ([]WriteResult, error) {
 	if err == nil {
 		err = h.database.waitForEdits(point)
 	}
+	if err == nil {
+		err = h.holdRefusedEdits(edits, results)
+	}
 	if err != nil {
 		return nil, err
 	}
