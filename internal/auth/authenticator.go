@@ -109,8 +109,8 @@ type Authenticator struct {
 	// lossTime is the value of lossTimeKey, or 0.
 	lossTime  atomic.Int64
 	peerCheck atomic.Pointer[PeerCheck]
-	// attestationSigner holds signingKeys[0] once that is published.
-	attestationSigner atomic.Pointer[AttestationSigner]
+	// publishedKeyID holds the id of signingKeys[0] once that is published.
+	publishedKeyID atomic.Pointer[string]
 
 	bindingMutex sync.Mutex
 	bindings     map[*binding]struct{}

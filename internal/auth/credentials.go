@@ -253,3 +253,16 @@ func (a *Authenticator) ListCredentials() ([]CredentialInfo, error) {
 	})
 	return credentials, err
 }
+
+// readCredential returns the zero record if name has none that is intact.
+func (a *Authenticator) readCredential(name string) (credentialRecord, error) {
+	var stored versioned[credentialRecord]
+	var err error
+	if a.replica.source != nil && ValidateName(name) == nil {
+		stored, err = readRecord[credentialRecord](a.replica.handle.Load(), credentialPrefix+name)
+	}
+	if errors.Is(err, store.ErrClosed) || errors.Is(err, store.ErrUnavailable) {
+		return credentialRecord{}, err
+	}
+	return stored.value, nil
+}

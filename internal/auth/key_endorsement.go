@@ -42,7 +42,7 @@ type EndorsedKey struct {
 	Endorsement KeyEndorsement `json:"endorsement"`
 }
 
-// encodeStatement starts with a text that no token, attestation or signed revocation starts with.
+// encodeStatement starts with a text that no token or signed revocation starts with.
 func (r keyRecord) encodeStatement() []byte {
 	return slices.Concat(binary.BigEndian.AppendUint64([]byte("coppice key\x00"), uint64(r.CreatedAt.Unix())), r.PublicKey, []byte(r.Issuer))
 }

@@ -73,7 +73,7 @@ func (a *Authenticator) prepareSigningKeys() error {
 	if err := a.replica.commit(&batch); err != nil {
 		return err
 	}
-	a.attestationSigner.Store(&AttestationSigner{keyPrefix + keys[0].id, keys[0].privateKey})
+	a.publishedKeyID.Store(new(keys[0].id))
 	if len(batch.edits) == 0 {
 		return nil
 	}

@@ -59,15 +59,12 @@ func (r keyRecord) mergeConflict(loser keyRecord) keyRecord {
 
 // credentialRecord lists an issued credential. The verification of a token does not read it.
 type credentialRecord struct {
-	Role       Role   `json:"role"`
-	Grants     Grants `json:"grants,omitempty"`
-	EnrolledAt int64  `json:"enrolled_at_ms"`
-	// AttestationKey verifies the holder's attestations, until IssuerKeyID or the credential is revoked.
-	AttestationKey         []byte         `json:"attestation_key,omitempty"`
-	EarlierAttestationKeys [][]byte       `json:"earlier_attestation_keys,omitempty"`
-	IssuerKeyID            string         `json:"issuer_key_id"`
-	FormerGrants           []formerGrants `json:"former_grants,omitempty"`
-	Forwarders             []string       `json:"forwarders,omitempty"`
+	Role         Role           `json:"role"`
+	Grants       Grants         `json:"grants,omitempty"`
+	EnrolledAt   int64          `json:"enrolled_at_ms"`
+	IssuerKeyID  string         `json:"issuer_key_id"`
+	FormerGrants []formerGrants `json:"former_grants,omitempty"`
+	Forwarders   []string       `json:"forwarders,omitempty"`
 	// ValidSince is the time of the last revocation of the name that was no replacement, or 1 if there is none.
 	// It is 0 in a record that was rebuilt from a token, or written by version 0.3.0 or earlier.
 	ValidSince int64 `json:"valid_since_ms,omitzero"`
@@ -80,11 +77,6 @@ func (r credentialRecord) mergeConflict(loser credentialRecord) credentialRecord
 		r, loser = loser, r
 	}
 	r.FormerGrants = r.mergeFormerGrants(loser)
-	if loser.EnrolledAt == r.EnrolledAt {
-		for _, key := range loser.listAttestationKeys() {
-			r = r.addAttestationKey(key)
-		}
-	}
 	return r
 }
 

@@ -110,6 +110,6 @@ func (a *Authenticator) describeRevokedKeys(token *claims) string {
 
 // NamesCurrentKeyAsRevoked reports whether reason quotes a server whose refusal of a token names this hub's signing key as revoked.
 func (a *Authenticator) NamesCurrentKeyAsRevoked(reason string) bool {
-	signer := a.attestationSigner.Load()
-	return signer != nil && strings.Contains(reason, strings.TrimPrefix(signer.recordID, keyPrefix)+" "+revokedReason)
+	keyID := a.publishedKeyID.Load()
+	return keyID != nil && strings.Contains(reason, *keyID+" "+revokedReason)
 }

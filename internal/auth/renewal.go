@@ -59,9 +59,7 @@ func (a *Authenticator) forwardToHub(path string, client *claims, forward func(t
 		return ErrRenewalUnavailable
 	}
 	defer a.forwardedNames.Delete(client.Subject + path)
-	if err := forward(client.token); errors.Is(err, ErrKeyRegistered) {
-		return ErrKeyRegistered
-	} else if err != nil {
+	if err := forward(client.token); err != nil {
 		// The cause can name the upstream's address, which the device need not know.
 		a.options.Logger.Warn("request was not forwarded to a hub", "path", path, "name", client.Subject, "error", err)
 		return ErrRenewalUnavailable

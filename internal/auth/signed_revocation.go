@@ -30,7 +30,7 @@ func (w SignedRevocation) mergeConflict(loser SignedRevocation) SignedRevocation
 	return w
 }
 
-// encodeStatement starts with a text that no token or attestation starts with.
+// encodeStatement starts with a text that no token starts with.
 func (w SignedRevocation) encodeStatement() []byte {
 	return append(binary.BigEndian.AppendUint64([]byte("coppice withdrawal\x00"), uint64(w.Before)), w.RecordID...)
 }

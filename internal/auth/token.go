@@ -41,8 +41,6 @@ type claims struct {
 	EnrolledAt int64 `json:"enrolled_at_ms"`
 	// FormerGrants repeats those of the credential's record, for a hub that has lost it.
 	FormerGrants []formerGrants `json:"former_grants,omitempty"`
-	// AttestationSeed is the private attestation key in a token that d3e9d77 issued. Renewal removes it.
-	AttestationSeed []byte `json:"seed,omitempty"`
 
 	keyID string
 	token string
@@ -55,7 +53,7 @@ func signToken(key signingKey, credential claims, lifetime time.Duration) (Issue
 	now := getCurrentSecond()
 	expiresAt := now.Add(lifetime).Truncate(time.Second)
 	credential.IssuedAt, credential.ExpiresAt = jwt.NewNumericDate(now), jwt.NewNumericDate(expiresAt)
-	credential.AttestationSeed, credential.FormerGrants = nil, limitFormerGrants(credential.FormerGrants)
+	credential.FormerGrants = limitFormerGrants(credential.FormerGrants)
 	token := jwt.NewWithClaims(jwt.SigningMethodEdDSA, &credential)
 	token.Header["kid"] = key.id
 	signed, err := token.SignedString(key.privateKey)

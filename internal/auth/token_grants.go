@@ -86,7 +86,7 @@ func (a *Authenticator) newTokenPrincipal(token *claims) (*Principal, error) {
 	return principal, nil
 }
 
-// encodeForCookie returns the token without its signature and attestation key, and with the digest of long grants if this server has their record.
+// encodeForCookie returns the token without its signature, and with the digest of long grants if this server has their record.
 func (a *Authenticator) encodeForCookie(token *claims) string {
 	header, _, _ := strings.Cut(token.token, ".")
 	encoded := *token
@@ -96,7 +96,7 @@ func (a *Authenticator) encodeForCookie(token *claims) string {
 			encoded = short
 		}
 	}
-	encoded.AttestationSeed, encoded.FormerGrants = nil, nil
+	encoded.FormerGrants = nil
 	payload, _ := json.Marshal(encoded) // token was decoded from JSON.
 	return fmt.Sprintf("%s.%s.", header, base64.RawURLEncoding.EncodeToString(payload))
 }

@@ -26,7 +26,6 @@ func listAuthRoutes() []Route {
 	add(post, "/_session", PermissionPublic, bind((*sessionHandler).postSession))
 	add(remove, "/_session", PermissionPublic, bind((*sessionHandler).deleteSession))
 	add(post, auth.RenewalPath, PermissionAuthenticated, bind((*credentialHandler).renewToken))
-	add(post, auth.AttestationKeyPath, PermissionAuthenticated, bind((*credentialHandler).registerAttestationKey))
 	add(get, auth.SignedRevocationsPath, PermissionAuthenticated, bind((*credentialHandler).getSignedRevocationDigest))
 	add(post, auth.SignedRevocationsPath, PermissionAuthenticated, bind((*credentialHandler).postSignedRevocations))
 	add(get, "/_credentials", PermissionAdmin, bind((*credentialHandler).listCredentials))

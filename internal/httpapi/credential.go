@@ -65,16 +65,6 @@ func (h *credentialHandler) renewToken() error {
 	return h.sendJSON(http.StatusOK, renewed)
 }
 
-func (h *credentialHandler) registerAttestationKey() error {
-	var request auth.AttestationKeyRequest
-	if err := h.decodeJSON(&request); err != nil {
-		return err
-	}
-	return h.confirmAuthChange(h.server.options.Authenticator.RegisterAttestationKey(h.principal, request.PublicKey, func(token string) error {
-		return h.server.node.ForwardKeyRegistration(h.request.Context(), token, request.PublicKey)
-	}))
-}
-
 func (h *credentialHandler) listKeys() error {
 	keys, err := h.server.options.Authenticator.ListKeys()
 	return h.sendMember(http.StatusOK, "keys", keys, err)

@@ -105,13 +105,11 @@ var routeInputs = map[string]routeInput{
 
 	"POST /_credentials":        bodyInput,
 	"DELETE /_credentials/{id}": {parameters: parameterTypes{"force": newEnumType("true", "false")}},
-	"POST /_attestation_key":    bodyInput,
 	"POST /_withdrawals":        bodyInput,
 	"PUT /_users/{id}":          bodyInput,
 
 	"DELETE /{db}/_refused/{id}":  {parameters: parameterTypes{"digest": textType}},
 	"GET /{db}/_conflicts":        {parameters: parameterTypes{"channel": textType, "after": textType, "limit": integerType, "include_docs": booleanType}},
-	"POST /{db}/_channel_history": bodyInput,
 	"POST /{db}/_resolve/{id}":    bodyInput,
 	"GET /{db}/_attachment":       {parameters: parameterTypes{"id": textType, "sha256": textType, "length": integerType, "offset": integerType, "channel": textType, "retained_after": textType, "report": integerType, "known": textType, "peer": textType, "forward": newEnumType("true", "false")}},
 	"POST /{db}/_rollback_report": {parameters: parameterTypes{"epoch": textType}},

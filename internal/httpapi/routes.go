@@ -112,7 +112,6 @@ func ListRoutes() []Route {
 		{post, "/{db}/_resolve/{id}", database, bind((*documentWriter).resolveConflict), requireReady},
 		{get, "/{db}/_tree/{id}", database, bind((*documentReader).getTree), requireReady},
 
-		{post, "/{db}/_channel_history", database, bind((*documentReader).postChannelHistory), requireReady},
 		{get, "/{db}/_sync", database, bind((*syncHandler).acceptSync), requireExisting},
 		{post, "/{db}/_sync", admin, bind((*syncHandler).postSync), requireExisting},
 		{get, "/{db}/_attachment", database, bind((*syncHandler).serveAttachment), requireReady},

@@ -61,7 +61,7 @@ func (n *Node) CheckSigningKey() error {
 	return nil
 }
 
-// SetAuthenticator lets the node sign and verify attestations, exchange revocations, and end the
+// SetAuthenticator lets the node exchange revocations, and end the
 // sessions of credentials that it can no longer judge.
 func (n *Node) SetAuthenticator(authenticator *auth.Authenticator) {
 	authenticator.SetPeerCheck(n.checkPeerDelivery)

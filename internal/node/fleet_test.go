@@ -38,8 +38,6 @@ type fleet struct {
 	members map[string]*member
 	// grants maps a token to its access; the empty token has full access.
 	grants map[string]store.Access
-	// attestationKeys holds the node.Options.AttestationKeys of a member, by its name.
-	attestationKeys map[string]node.AttestationKeys
 	// byteLimit, if positive, cuts each connection after the client has moved that many bytes.
 	byteLimit atomic.Int64
 	// link, if set, carries every connection.
@@ -220,7 +218,7 @@ func (m *member) start(links ...node.Link) {
 	n, err := node.Open(node.Options{
 		Store: store.Options{Directory: "data", FS: delaySyncs(m.disk, m.syncDelay), Objects: m.objects, FingerprintBytes: m.fleet.fingerprintBytes}, Name: m.name, Role: m.role, Links: links,
 		Transport: &http.Transport{DialTLSContext: m.fleet.dialAttachmentServer, DisableKeepAlives: true},
-		Connect:   m.fleet.connect, Tuning: m.fleet.tuning, AttestationKeys: m.fleet.attestationKeys[m.name],
+		Connect:   m.fleet.connect, Tuning: m.fleet.tuning,
 	})
 	require.NoError(m.fleet.t, err)
 	m.fleet.mutex.Lock()

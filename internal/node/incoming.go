@@ -102,7 +102,6 @@ func (n *Node) StartSync(ctx context.Context, conn net.Conn, handle *store.Handl
 	options.OnSubscribe, options.StartNotices, options.OnUnconfirmedRemovals = s.handleSubscribe, s.startNotices, s.handleUnconfirmedRemovals
 	n.addReplicas(&options)
 	options.AreAttachmentsPaused = func() bool { return s.isFromPeer.Load() && n.areAttachmentsPaused.Load() }
-	options.Attestor = n.newServerAttestor(&options)
 	if s.link != nil {
 		s.link.mutex.Lock()
 		options.ReplicaID = s.link.stored.ReplicaID

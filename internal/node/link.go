@@ -57,7 +57,6 @@ type link struct {
 	signedRevocationTargets chan string
 	// connections tells runRenewals that a server has answered, and disconnections tells runEditWakeups that a session has failed.
 	connections, disconnections chan struct{}
-	registration                keyRegistration
 	tokenFallback               atomic.Pointer[tokenFallback]
 	attachments                 attachmentManager
 	relay                       refusalRelay
@@ -172,9 +171,6 @@ func (l *link) startSessions() {
 			}
 		}
 		l.sessions.Go(func() { l.runRenewals(l.connections) })
-		if l.forwardsPendingRevisions() {
-			l.sessions.Go(l.runPendingQueries)
-		}
 	}
 }
 
@@ -351,9 +347,6 @@ func (l *link) prepareSession(group *serverGroup, continuous bool) replicate.Cli
 	}
 	options.ReplicaID = l.stored.ReplicaID
 	options.OnDemand, options.AreAttachmentsPaused = l.attachments.isOnDemand() && !group.isPeer, l.node.areAttachmentsPaused.Load
-	if !group.isPeer {
-		options.Attestor = clientAttestor{l.node, database}
-	}
 	return options
 }
 
@@ -406,9 +399,6 @@ func (l *link) syncOnce(ctx context.Context, onProgress func(replicate.Progress)
 		defer func() { <-l.syncMutex }()
 	case <-ctx.Done():
 		return result, context.Cause(ctx)
-	}
-	if l.forwardsPendingRevisions() {
-		_, _ = l.queryPendingRevisions(ctx, 0) // The session reports an unreachable upstream, and the next sync queries again.
 	}
 	err = l.node.supervisor.RunOnline(ctx, func(ctx context.Context) error {
 		var failures []error

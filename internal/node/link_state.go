@@ -18,7 +18,7 @@ type storedStatus struct {
 	// that a session sends first; Ledger tells what the servers hold.
 	UploadedSequence uint64         `json:"uploaded_sequence"`
 	Ledger           uploads.Ledger `json:"ledger"`
-	// Replicas is the highest that a session has proven. It only selects the states that need an attestation.
+	// Replicas is the highest that a session has proven. It permits no deletion.
 	Replicas protocol.Replicas `json:"replicas"`
 	// Evictable covers the states whose attachments may be evicted, as of the latest session with an upstream.
 	Evictable protocol.Replicas `json:"evictable,omitzero"`

@@ -72,12 +72,8 @@ type Options struct {
 	SaveToken func(database, token string) error
 	// EarlierTokens are tried if a server lacks the key of a link's token of the same credential.
 	EarlierTokens []string
-	// AttestationKeyPath, if not empty, keeps the registered attestation key outside the store.
-	AttestationKeyPath string
-	// AttestationKeys replaces the authenticator and the links' credentials for attestations.
-	AttestationKeys AttestationKeys
-	Tuning          replicate.Tuning
-	Logger          *slog.Logger
+	Tuning        replicate.Tuning
+	Logger        *slog.Logger
 	// ObserveSession reports each incoming session when it first settles in both directions.
 	ObserveSession func(replicate.Result)
 }
@@ -124,8 +120,6 @@ type Node struct {
 	devices  *devices.Registry
 	flush    chan struct{}
 	counters counters
-
-	attestationSeed attestationSeed
 }
 
 // Open opens the store and starts the stored and the given links.
@@ -190,7 +184,6 @@ func startOnStore(options Options, s *store.Store) (*Node, error) {
 	n.replications = adhoc.NewManager(adhoc.Options{
 		Store: s, Engine: n.engine, Supervisor: n.supervisor, HTTPClient: n.httpClient, Logger: n.logger, InstanceID: n.instanceID,
 		CheckReady: n.CheckReady, DirectoryID: n.directoryID, BuildSessionOptions: n.buildSessionOptions, NewClient: n.newClient, ListRefusedIDs: n.listRefusedIDs,
-		NewAttestor: func(database *store.Database) replicate.Attestor { return clientAttestor{n, database} },
 	})
 	n.supervisor.Go(n.runFlushes)
 	n.supervisor.Go(n.runPendingReviews)

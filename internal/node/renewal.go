@@ -56,15 +56,12 @@ func (l *link) getLatestToken() string {
 // a device may be online only briefly, and periodically, because a session may last for months.
 func (l *link) runRenewals(connections <-chan struct{}) {
 	for {
-		renewalTime, isToken := auth.GetRenewalTime(l.findSigningToken())
+		renewalTime, isToken := auth.GetRenewalTime(l.getToken())
 		if !isToken || l.settings.Database == authDatabase {
 			return
 		}
 		// Once the renewal is overdue, the interval doubles with each failure.
 		interval := min(max(time.Until(renewalTime).Abs(), minRenewalInterval), maxRenewalInterval)
-		if delay := time.Duration(l.registration.retryDelay.Load()); delay > 0 {
-			interval = min(interval, delay)
-		}
 		select {
 		case <-time.After(interval):
 		case <-connections:
@@ -78,15 +75,12 @@ func (l *link) runRenewals(connections <-chan struct{}) {
 // renewTokenIfDue logs a failure and changes nothing: the old token is valid until it expires.
 func (l *link) renewTokenIfDue(ctx context.Context) {
 	defer l.saveToken()
-	token := l.findSigningToken()
+	token := l.getToken()
 	renewalTime, isToken := auth.GetRenewalTime(token)
 	if !isToken || l.settings.Database == authDatabase {
 		return
 	}
-	// A hub that registers keys renews a token without the private key that d3e9d77 put into it.
-	hasObsoleteKey := l.registerKeyIfDue(ctx, token) && auth.NewAttestationSigner(token, nil) != nil
-	// A token in a URL is not renewed.
-	if l.settings.Token == "" || !hasObsoleteKey && l.node.httpClient.Clock.EstimateTime().Before(renewalTime) {
+	if l.node.httpClient.Clock.EstimateTime().Before(renewalTime) {
 		return
 	}
 	renewed, err := l.requestRenewal(ctx, token)

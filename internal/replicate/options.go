@@ -39,8 +39,6 @@ type Options struct {
 	// AreAttachmentsPaused, if it is not nil and returns true, defers every document that needs content to move.
 	AreAttachmentsPaused func() bool
 	StatusCallbacks
-	// Attestor may be nil.
-	Attestor Attestor
 }
 
 // ClientOptions configures the side that opened the connection.

@@ -52,7 +52,6 @@ func newReceiver(s *session) *receiver {
 		session: s, checkpoint: r.checkpoint, merges: r.merges, retries: r.retries, acknowledger: r.acknowledger, requests: r.requests,
 	}
 	r.replies = &replyHandler{session: s, checkpoint: r.checkpoint, merges: r.merges, retries: r.retries, removals: removals, downloads: r.downloads, requests: r.requests, pages: r.pages}
-	s.options.Handle = s.options.Handle.WithAttestations(r.downloads.findAttestations)
 	return r
 }
 
@@ -243,7 +242,7 @@ func (r *receiver) handleMessage(ctx context.Context, message protocol.Message) 
 	case *protocol.Changes:
 		return r.pages.handleChanges(ctx, m)
 	case *protocol.Attestations:
-		return r.downloads.handleAttestations(ctx, m)
+		return nil
 	case *protocol.Documents:
 		return r.replies.handleDocuments(ctx, m)
 	case *protocol.Chunk:

@@ -35,7 +35,6 @@ type downloadManager struct {
 	queuedStateBytes int64
 	// unrestoredIDs lists the documents that an earlier session left in transfer.
 	unrestoredIDs []string
-	attestations  map[string][]store.Attestation // by document id
 }
 
 // download is a document that one reply could not deliver. Its state is staged, having come with
@@ -330,7 +329,7 @@ func (m *downloadManager) queueStateFetch(d *download, haveSet []byte, length in
 
 // mergeStagedState also tells whether that state includes every change that the peer has offered.
 func (m *downloadManager) mergeStagedState(ctx context.Context, id string, unobtainable []store.SoughtAttachment, isAbsenceUnconfirmed bool) (result store.MergeResult, isCurrent bool, err error) {
-	err = useStagedTransfer(ctx, m.staging, id, stateItemName, func(header *itemHeader, attestations *protocol.Attestations, message *protocol.Documents) error {
+	err = useStagedTransfer(ctx, m.staging, id, stateItemName, func(header *itemHeader, _ *protocol.Attestations, message *protocol.Documents) error {
 		isCurrent = header.getDigest() == m.checkpoint.stagedStates[id]
 		if len(message.Documents) != 1 {
 			result.Err = fmt.Errorf("%w: a staged transfer of %d documents", protocol.ErrMalformed, len(message.Documents))
@@ -344,11 +343,6 @@ func (m *downloadManager) mergeStagedState(ctx context.Context, id string, unobt
 		incoming, isMergeable := m.checkpoint.convertDocument(document)
 		if !isMergeable {
 			return nil
-		}
-		if len(attestations.Signed) > 0 {
-			if err := m.handleAttestations(ctx, attestations); err != nil {
-				return err
-			}
 		}
 		return m.schedule(ctx, func() error {
 			batch := m.newMergeBatch()

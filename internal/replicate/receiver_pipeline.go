@@ -149,7 +149,6 @@ func (s *session) newMergeBatch() store.MergeBatch {
 		LeavesAttachments:    s.options.OnDemand,
 		FromDepot:            s.peer.Role == depotRole,
 		FromHub:              s.peer.Role == "hub",
-		FromTablet:           s.peer.Role == tabletRole,
 	}
 }
 

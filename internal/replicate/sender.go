@@ -293,11 +293,8 @@ func (s *sender) sendDocuments(ctx context.Context) error {
 	}
 	next := (*queue)[0]
 	*queue = slices.Delete(*queue, 0, 1)
-	if err := s.sendAttestations(ctx, next.sent); err != nil {
-		return err
-	}
-	s.writer.chunkCredit = min(s.writer.chunkCredit, 0) + len(next.frame.Data)/documentWeight
-	return s.writer.writeBulkFrame(next.frame, s.isResumed)
+	s.writer.chunkCredit = min(s.writer.chunkCredit, 0) + len(next.Data)/documentWeight
+	return s.writer.writeBulkFrame(next, s.isResumed)
 }
 
 // hasUnsentPage includes queued segments, which a page of offers must not overtake.

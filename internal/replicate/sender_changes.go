@@ -201,7 +201,7 @@ func (p *pagePusher) encodeBatch(b *changesBuilder, options store.DeltaOptions) 
 		p.hashRemovals(segment)
 		messages[i] = segment
 	}
-	b.frames, err = p.encodeSegments(messages, b.sent, p.selectLevel(b), true)
+	b.frames, err = p.encodeSegments(messages, p.selectLevel(b), true)
 	return err
 }
 
@@ -230,10 +230,7 @@ func (p *pagePusher) readChanges(b *changesBuilder, options store.DeltaOptions) 
 	if !addOffers(indexes[0]) || len(requests) == 0 {
 		return nil
 	}
-	return p.getPeerHandle().ReadDeltas(b.encoder, requests, options, func(index int, transfer store.Transfer, isEncoded bool) bool {
-		if isEncoded {
-			b.nextSent = p.appendSentDocument(b.nextSent, requests[index].ID, &transfer, transfer.IsDelta)
-		}
+	return p.getPeerHandle().ReadDeltas(b.encoder, requests, options, func(index int, _ store.Transfer, isEncoded bool) bool {
 		b.addEntry(isEncoded)
 		return addOffers(indexes[index+1])
 	})

@@ -62,11 +62,11 @@ func (q *replyQueue) queueReplies(ctx context.Context) error {
 			return err
 		}
 		q.sentDocumentCount.Add(int64(len(batch.documents)))
-		messages, sent := batch.listSegments()
+		messages := batch.listSegments()
 		if !q.isResumed && !q.connection.compress {
-			messages, sent = []protocol.Message{&protocol.Documents{Documents: batch.documents}}, [][]SentDocument{batch.sent}
+			messages = []protocol.Message{&protocol.Documents{Documents: batch.documents}}
 		}
-		frames, err := q.encodeSegments(messages, sent, protocol.LevelFast, !q.encoder.isInPushedBatch())
+		frames, err := q.encodeSegments(messages, protocol.LevelFast, !q.encoder.isInPushedBatch())
 		q.encoder.queueFrames(&q.encoder.replyFrames, frames, len(messages))
 		return err
 	})

@@ -140,11 +140,7 @@ func (s *fetchServer) buildStateStagedTransfer(f *outgoingFetch, haveSet []byte)
 			return nil
 		})
 	}
-	attestations, err := s.listAttestations(batch.sent)
-	if err != nil {
-		return stagedItem{}, err
-	}
-	return s.encodeStagedTransfer(s.connection.compress, attestations, &protocol.Documents{Documents: batch.documents})
+	return s.encodeStagedTransfer(s.connection.compress, new(protocol.Attestations), &protocol.Documents{Documents: batch.documents})
 }
 
 // readRetainedState answers the only one of requests, and retains the bodies that the answer omits. The caller releases batch, also after an error.

@@ -158,9 +158,8 @@ func BuildNodeOptions(settings config.Config, clientConfig *tls.Config, logger *
 			FingerprintBytes: convertFingerprintBudget(settings.Storage.FingerprintMiB),
 		},
 		Name: settings.Name, Role: node.Role(settings.Role), TLS: clientConfig, Logger: logger,
-		AttestationKeyPath: findAttestationKeyPath(settings.Links),
-		SaveToken:          func(database, token string) error { return saveRenewedToken(settings.Links, database, token) },
-		Tuning:             replicate.Tuning{CountIdleProcessors: scheduler.CountIdleProcessors},
+		SaveToken: func(database, token string) error { return saveRenewedToken(settings.Links, database, token) },
+		Tuning:    replicate.Tuning{CountIdleProcessors: scheduler.CountIdleProcessors},
 	}
 	options.Store.ObjectRetention = settings.ObjectStorage.GetRetention()
 	if options.Store.Objects, err = settings.ObjectStorage.NewClient(); err != nil {

@@ -16,16 +16,6 @@ const renewedTokenSuffix = ".renewed"
 // earlierTokenSuffix names a file that holds the last renewal with another signing key than the latest.
 const earlierTokenSuffix = ".earlier"
 
-// attestationKeySuffix names a file beside the first token file. A credential takes no second key.
-const attestationKeySuffix = ".key"
-
-func findAttestationKeyPath(links []config.Link) string {
-	if index := slices.IndexFunc(links, usesTokenFile); index >= 0 {
-		return links[index].TokenFile + attestationKeySuffix
-	}
-	return ""
-}
-
 func usesTokenFile(link config.Link) bool { return link.Token == "" && link.TokenFile != "" }
 
 // readLatestToken ignores a renewal that is unreadable or belongs to another credential.

@@ -26,7 +26,7 @@ const (
 var requiredLevels = map[level][]string{
 	levelAnonymous: {"GET /", "GET /_up", "GET,POST,DELETE /_session", "GET /_utils/{path}"},
 	levelAuthenticated: {
-		"GET /_uuids", "GET /_all_dbs", "POST /_renew", "POST /_attestation_key",
+		"GET /_uuids", "GET /_all_dbs", "POST /_renew",
 		"GET,POST /_withdrawals", // These also need the grant to read _auth.
 		// Not implemented: these answer 501 without touching a database.
 		"* /{db}/_temp_view", "* /{db}/_partition/{path}",
@@ -43,7 +43,7 @@ var requiredLevels = map[level][]string{
 		"GET,POST /{db}/_changes", "GET,POST /{db}/_all_docs", "GET,POST /{db}/_design_docs",
 		"POST /{db}/_find", "POST /{db}/_explain", "GET /{db}/_index",
 		"GET /{db}/_conflicts", "POST /{db}/_resolve/{id}", "GET /{db}/_tree/{id}", "GET /{db}/_sync", "GET /{db}/_attachment",
-		"POST /{db}/_channel_history", "POST /{db}/_rollback_report", // These also refuse a tablet.
+		"POST /{db}/_rollback_report", // These also refuse a tablet.
 	},
 	levelAdmin: {
 		"GET /_status", "GET /_utils/api/{path}", "GET /_active_tasks", "POST /_replicate", "PUT /_online", "POST /_acknowledge_damage", "GET /_backup", "GET /metrics", "GET /_debug/pprof/{path}",

@@ -109,9 +109,6 @@ func startProcess(r *replica, random *rand.Rand) *process {
 	options := node.Options{Name: r.name, Role: r.role, Connect: p.connectServer, Tuning: c.Tuning, Logger: slog.New(logHandler{process: p})}
 	options.Tuning.CountEvent = func(event replicate.Event) { f.countEvent(string(event)) }
 	options.Transport = &http.Transport{DialTLSContext: p.dialAttachmentServer, DisableKeepAlives: true}
-	if c.HasAttestations {
-		options.AttestationKeys = attestationKeys{r}
-	}
 	var link node.Link
 	f.withLock(func() {
 		p.disk, p.history, link = simdisk.New(r.image, random.Uint64(), c.MaximumFsyncLatency), r.history, r.link

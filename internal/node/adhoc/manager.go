@@ -39,7 +39,6 @@ type Options struct {
 	// DirectoryID differs between copies of the data directory.
 	DirectoryID         int64
 	BuildSessionOptions func(*store.Handle) replicate.Options
-	NewAttestor         func(*store.Database) replicate.Attestor
 	NewClient           func(database *store.Database, prepare func(replicate.Server) (replicate.ClientOptions, error)) *replicate.Client
 }
 
