@@ -2,11 +2,13 @@ package node_test
 
 import (
 	"fmt"
+	"io"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/require"
 )
@@ -61,6 +63,17 @@ func (f *quarantineFixture) requireUploaded() {
 	}
 }
 
+func (f *quarantineFixture) requireContent(m *member, attachment revtree.Attachment, expected string) {
+	f.t.Helper()
+	reader, err := m.getHandle().OpenAttachment("order", attachment.SHA256)
+	require.NoError(f.t, err)
+	content, err := io.ReadAll(reader)
+	require.NoError(f.t, reader.Close())
+	if err != nil || string(content) != expected {
+		f.t.Fatalf("%s has the content %q (error %v), expected %q", m.name, content, err, expected)
+	}
+}
+
 func runQuarantineTest(t *testing.T, test func(f *quarantineFixture)) {
 	runFleetTest(t, func(_ *testing.T, base *fleet) {
 		f := &quarantineFixture{fleet: base}
@@ -89,7 +102,7 @@ func TestDepotForwardsAnEditOfADocumentThatItDoesNotHold(t *testing.T) {
 		f.requireUploaded()
 		f.requireQuarantine(0)
 		f.peer.requireGenerations("order", 2)
-		require.NoError(f.t, f.peer.fetchPhoto("order", photo))
+		f.requireContent(f.peer, photo, "photo")
 		f.depot.requireDocumentCount(0)
 		if records := f.depot.getDatabase().ListPendingRecords(); len(records) != 0 {
 			f.t.Errorf("the depot still has the records %+v", records)
@@ -136,7 +149,7 @@ func TestReleaseOnOneHubEmptiesTheQuarantineOfBoth(t *testing.T) {
 		waitUntilQuiescent()
 		f.requireQuarantine(0)
 		f.hub.requireGenerations("order", 2)
-		require.NoError(f.t, f.hub.fetchPhoto("order", photo))
+		f.requireContent(f.hub, photo, "photo")
 		f.uploadEdits()
 		f.requireUploaded()
 	})

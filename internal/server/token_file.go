@@ -1,8 +1,6 @@
 package server
 
 import (
-	"slices"
-
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/config"
 	"github.com/portmere/coppice/internal/privatefile"
