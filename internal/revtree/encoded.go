@@ -70,6 +70,7 @@ func ParseState(leafBuffer []EncodedLeaf, encodedState []byte) (EncodedState, er
 	d := newDecoder(encodedState)
 	versionVector := d.skipDots(maxNarrowVersionVectorEntries)
 	start := d.Data
+	d.readEncodedRouting()
 	d.skipChannels()
 	fields, leaves := d.getBytesSince(start), leafBuffer[:0]
 	for index := range d.readCount("leaf", maxNarrowLeaves, 1) {

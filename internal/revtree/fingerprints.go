@@ -103,7 +103,7 @@ func (m *merger) checkFingerprints() error {
 // mayHaveNewOffer reports whether the sender has an offer, and an auxiliary entry that this node lacks.
 // Concurrent offers have the same count, and the receiver cannot derive the names of their other entries.
 func (m *merger) mayHaveNewOffer() bool {
-	return m.versionVector.getReservedNumber(entryFingerprintOffer) > 0 && slices.ContainsFunc(m.versionVector, func(entry Dot) bool {
+	return m.versionVector.GetReservedNumber(entryFingerprintOffer) > 0 && slices.ContainsFunc(m.versionVector, func(entry Dot) bool {
 		return entry.Writer>>32 == auxiliaryWriterPrefix && !m.state.versionVector.Covers(entry)
 	})
 }
@@ -121,11 +121,11 @@ func (s *State) OfferFingerprints(remote VersionVector, blocks FingerprintBlocks
 		}
 	})
 	name := fmt.Sprintf("%s%s/%d", entryFingerprintOffer, s.Winner().ID.String(), checksum)
-	if s.versionVector.getReservedNumber(name) > 0 {
+	if s.versionVector.GetReservedNumber(name) > 0 {
 		return false
 	}
-	s.raiseReservedNumber(name, 1)
-	s.raiseReservedNumber(entryFingerprintOffer, remote.getReservedNumber(entryFingerprintOffer)+1)
+	s.RaiseReservedNumber(name, 1)
+	s.RaiseReservedNumber(entryFingerprintOffer, remote.GetReservedNumber(entryFingerprintOffer)+1)
 	return true
 }
 

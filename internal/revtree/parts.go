@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"github.com/portmere/coppice/internal/routing"
 )
 
 // A wide state is stored as a head, one part per leaf, one per body and one per
@@ -64,7 +66,7 @@ func (s *State) FlushParts(dst []byte, writer PartWriter) []byte {
 		b.Body, b.ancestors.data = nil, bytes.Clone(b.ancestors.data)
 	}
 	w.markAllStored()
-	return binary.LittleEndian.AppendUint64(appendChannels(dst, s.channelHistory), w.versionVectorSum)
+	return binary.LittleEndian.AppendUint64(s.appendFields(dst), w.versionVectorSum)
 }
 
 func (w *wideIndex) estimatePartBytes(leafIDs []RevisionID) (byteCount int) {
@@ -126,11 +128,11 @@ func (d *decoder) readChangeNumber() uint64 {
 // BuildState returns the wide state with this head, without bodies. The caller
 // compares its digest with the stored one to detect a missing or extra part.
 func (a *Assembler) BuildState(head []byte) (*State, error) {
-	channelHistory, _, err := decodeHead(head)
+	decoded, err := decodeHead(head)
 	if err != nil {
 		return nil, fmt.Errorf("head of a wide state: %w", err)
 	}
-	return a.buildState(channelHistory), nil
+	return a.buildState(decoded), nil
 }
 
 // BuildWinnerState returns a state that omits its losing tombstones, from the version vector and the only
@@ -139,13 +141,13 @@ func (a *Assembler) BuildState(head []byte) (*State, error) {
 //
 // The state supports reads of its winner and version vector, an Edit of the winner that keeps it live, and FlushParts.
 func (a *Assembler) BuildWinnerState(head []byte, digest Digest, leafCount int) *State {
-	channelHistory, versionVectorSum, err := decodeHead(head)
+	decoded, err := decodeHead(head)
 	// The digest 1 has two element sums.
 	if err != nil || len(a.branches) != 1 || a.branches[0].Deleted || digest <= 1 {
 		return nil
 	}
-	s := a.buildState(channelHistory)
-	if s.index.versionVectorSum != versionVectorSum {
+	s := a.buildState(decoded)
+	if s.index.versionVectorSum != decoded.versionVectorSum {
 		return nil
 	}
 	s.elementSum += uint64(digest - s.Digest())
@@ -156,22 +158,36 @@ func (a *Assembler) BuildWinnerState(head []byte, digest Digest, leafCount int) 
 // OmitsTombstones reports whether s came from BuildWinnerState, and lacks a leaf.
 func (s *State) OmitsTombstones() bool { return s.omittedLeafCount > 0 }
 
-func decodeHead(head []byte) (channelHistory []string, versionVectorSum uint64, err error) {
-	d := newDecoder(head)
-	channelHistory = d.readChannels(MergeLimitFactor * MaxChannelHistory)
-	if len(d.Data) > 0 {
-		versionVectorSum = d.ReadUint64()
-	}
-	return channelHistory, versionVectorSum, d.checkEnd()
+// DecodeHeadRouting returns the routing state in the head of a wide state.
+func DecodeHeadRouting(head []byte) (_ routing.State, isFound bool) {
+	decoded, err := decodeHead(head)
+	return decoded.routing, err == nil && decoded.HasRouting()
 }
 
-func (a *Assembler) buildState(channelHistory []string) *State {
+// wideHead is the decoded head of a wide state.
+type wideHead struct {
+	carriedRouting
+	channelHistory   []string
+	versionVectorSum uint64
+}
+
+func decodeHead(encoded []byte) (head wideHead, err error) {
+	d := newDecoder(encoded)
+	head.carriedRouting, head.channelHistory = d.readFields()
+	if len(d.Data) > 0 {
+		head.versionVectorSum = d.ReadUint64()
+	}
+	return head, d.checkEnd()
+}
+
+func (a *Assembler) buildState(head wideHead) *State {
 	slices.SortFunc(a.entries, func(left, right storedEntry) int { return cmp.Compare(left.Writer, right.Writer) })
 	versionVector := make(VersionVector, len(a.entries))
 	for index, entry := range a.entries {
 		versionVector[index] = entry.Dot
 	}
-	s := newState(a.branches, versionVector, channelHistory)
+	s := newState(a.branches, versionVector, head.channelHistory)
+	s.carriedRouting = head.carriedRouting
 	if s.index == nil {
 		s.index = newWideIndex(s)
 	}

@@ -3,6 +3,8 @@ package revtree
 import (
 	"maps"
 	"slices"
+
+	"github.com/portmere/coppice/internal/routing"
 )
 
 // Salvage describes what is known of a wide state of which some parts are lost.
@@ -12,6 +14,8 @@ type Salvage struct {
 	Writer WriterID
 	// ChannelHistory may be incomplete.
 	ChannelHistory []string
+	// Routing is zero if it is unknown. The salvaged leaves then route the document.
+	Routing routing.State
 	// Digest is that of the whole state, or 0 if it is unknown.
 	Digest Digest
 	// LoadBody returns nil if the body of a leaf is lost.
@@ -55,7 +59,8 @@ func (a *Assembler) BuildSalvagedState(salvage Salvage) *State {
 	}
 	branches := slices.SortedFunc(maps.Values(branchesByID), func(left, right branch) int { return left.ID.Compare(right.ID) })
 	stored := a.joinEntries()
-	if whole := newState(slices.Clone(branches), stored, salvage.ChannelHistory); whole.Digest() == salvage.Digest {
+	whole := newState(slices.Clone(branches), stored, salvage.ChannelHistory)
+	if whole.SetRouting(salvage.Routing); whole.Digest() == salvage.Digest {
 		return whole
 	}
 	history, verifier := salvage.ChannelHistory, counterVerifier{documentID: salvage.DocumentID}
@@ -78,7 +83,11 @@ func (a *Assembler) BuildSalvagedState(salvage Salvage) *State {
 	for _, writer := range slices.Sorted(maps.Keys(counters)) {
 		entries = append(entries, Dot{writer, counters[writer]})
 	}
-	return newState(branches, selectReservedEntries(stored, history).Union(entries), history)
+	salvaged := newState(branches, selectReservedEntries(stored, history).Union(entries), history)
+	if salvaged.SetRouting(salvage.Routing); !salvaged.HasRouting() {
+		salvaged.SetRouting(routing.NewRecoveredState(history, salvaged.LeafChannels()))
+	}
+	return salvaged
 }
 
 // listAliases returns the sorted aliases of dots, except those that would raise an alarm in a merge.

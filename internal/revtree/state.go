@@ -23,6 +23,7 @@ type State struct {
 	branches       branchHeap
 	versionVector  VersionVector
 	channelHistory []string // sorted; replaced, never modified
+	carriedRouting
 
 	elementSum                                    uint64 // sum of the keys of all leaves and version vector entries
 	liveLeafCount, textLeafCount, opaqueLeafCount int
@@ -92,6 +93,17 @@ func (s *State) Leaves() []*Leaf {
 	return leaves
 }
 
+// AllLeaves yields the leaves, the winner first and the others in no defined order.
+func (s *State) AllLeaves() iter.Seq[*Leaf] {
+	return func(yield func(*Leaf) bool) {
+		for _, b := range s.branches {
+			if !yield(&b.Leaf) {
+				return
+			}
+		}
+	}
+}
+
 // LeafCount returns the number of leaves, tombstones included.
 func (s *State) LeafCount() int { return len(s.branches) + s.omittedLeafCount }
 
@@ -104,11 +116,14 @@ func (s *State) MaxGeneration() uint64 { return s.maxGeneration }
 // VersionVector returns the history version vector.
 func (s *State) VersionVector() VersionVector { return s.versionVector }
 
-// ChannelHistory returns every channel that the document has had, sorted.
+// ChannelHistory returns every channel that a revision has named, sorted. It grants nothing; routing.State.History does.
 func (s *State) ChannelHistory() []string { return s.channelHistory }
 
 // Digest returns the digest of the state.
-func (s *State) Digest() Digest {
+func (s *State) Digest() Digest { return s.TreeDigest() + s.routingDigest }
+
+// TreeDigest returns the digest of the state without its routing state.
+func (s *State) TreeDigest() Digest {
 	if len(s.branches) == 0 {
 		return 0
 	}
@@ -199,7 +214,9 @@ func (s *State) Clone() *State {
 	for index, b := range s.branches {
 		branches[index] = branch{Leaf: b.Leaf, ancestors: b.ancestors}
 	}
-	return newState(branches, slices.Clone(s.versionVector), s.channelHistory)
+	clone := newState(branches, slices.Clone(s.versionVector), s.channelHistory)
+	clone.carriedRouting = s.carriedRouting
+	return clone
 }
 
 func (s *State) findBranch(id RevisionID) *branch {

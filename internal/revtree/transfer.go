@@ -45,6 +45,7 @@ type Transfer struct {
 	versionVector  VersionVector
 	channelHistory []string
 	branches       []branch
+	carriedRouting
 
 	baseSum     uint64 // transferDifference only
 	removedKeys []uint64
@@ -122,7 +123,7 @@ func (s *State) appendContent(dst []byte, versionVector VersionVector, leaves []
 	for _, leaf := range leaves {
 		size += typicalLeafHeaderBytes + len(leaf.ancestors.data) + len(leaf.body)
 	}
-	dst = appendStateHeader(slices.Grow(dst, size+10*len(versionVector)), versionVector, s.channelHistory, len(leaves))
+	dst = s.appendHeader(slices.Grow(dst, size+10*len(versionVector)), versionVector, len(leaves))
 	for _, leaf := range leaves {
 		var flags byte
 		if isWhole {
@@ -248,7 +249,7 @@ func (t *Transfer) Digest() Digest {
 	for index := range t.branches {
 		elementSum += computeLeafKey(t.branches[index].ID, t.branches[index].Dots)
 	}
-	return computeDigest(elementSum, t.channelHistory)
+	return computeDigest(elementSum, t.channelHistory) + t.routingDigest
 }
 
 // VersionVector returns the sender's version vector. Before State.CompleteTransfer, the reply to a sketch has
@@ -258,16 +259,6 @@ func (t *Transfer) VersionVector() VersionVector {
 		return t.completeVersionVector
 	}
 	return t.versionVector
-}
-
-// SupersedesLeaf reports whether the sender's version vector covers a leaf of s that the sender does not hold.
-// It requires State.CompleteTransfer.
-func (t *Transfer) SupersedesLeaf(s *State) bool {
-	isHeld := make(map[RevisionID]bool)
-	for leaf := range t.Leaves() {
-		isHeld[leaf.ID] = true
-	}
-	return slices.ContainsFunc(s.branches, func(local *branch) bool { return !isHeld[local.ID] && t.VersionVector().CoversAny(local.Dots) })
 }
 
 // ChannelHistory returns the sender's channel history.

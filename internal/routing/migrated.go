@@ -32,3 +32,8 @@ func isSameMigratedCreation(first, second Assignment, firstHistory, secondHistor
 func sharesChannel(left, right []string) bool {
 	return slices.ContainsFunc(left, func(channel string) bool { return hasChannel(right, channel) })
 }
+
+// NewRecoveredState returns the state of a document whose assignments are lost. It has only a derived creation with channels.
+func NewRecoveredState(history, channels []string) State {
+	return Normalize(State{History: history, Assignments: []Assignment{{Channels: channels, IsMigrated: true}}})
+}

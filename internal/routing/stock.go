@@ -82,3 +82,25 @@ func InferDeletions(tombstones, liveLeaves []Leaf) []Deletion {
 	}
 	return joinDeletions(deletions, nil)
 }
+
+// ApplyStockPush is Admit for a tablet, which keeps the inferred request for a server.
+func ApplyStockPush(stored State, push Push) State {
+	merged, assumed := stored, stored
+	merged.Deletions = joinDeletions(stored.Deletions, push.State.Deletions)
+	if isStockRecreation(push) {
+		merged = merged.overrideDeletions(nil)
+	}
+	if len(stored.Requests) > 0 {
+		latest := stored.getLatest()
+		assumed = State{History: uniteChannels(stored.History, latest.Channels), Assignments: []Assignment{latest}}
+	}
+	for _, request := range inferRequests(assumed, push) {
+		if request.Number == 0 || request.Number <= MaxNumber && !slices.Equal(request.Channels, request.Source) {
+			merged.Requests = append(slices.Clip(stored.Requests), request)
+		}
+	}
+	if merged.exceedsLimits(1) {
+		merged.Requests = stored.Requests // The leaf is then a listed conflict.
+	}
+	return merged
+}

@@ -15,7 +15,7 @@ import (
 var errIncomplete = errors.New("bodies or blobs are missing")
 
 // A leafAdmitter decides whether one write or merge may add leaves and channels to a document. revtree
-// calls it before it changes the state. The grants and the growth quota apply to both; the content
+// calls it before it changes the state. The growth quota applies to both; the content
 // of a write is checked by admitWrittenLeaves, and that of a transfer by admitReceivedLeaves.
 type leafAdmitter struct {
 	handle      *Handle
@@ -45,9 +45,6 @@ func (h *Handle) newLeafAdmitter(t *transaction, c *change, limitFactor int) *le
 func (a *leafAdmitter) buildOptions(admitContent func(added []*revtree.Leaf) error) revtree.Options {
 	options := a.transaction.buildOptions(a.change, func(added []*revtree.Leaf, newChannels []string) error {
 		if err := validateChannels(newChannels); err != nil {
-			return err
-		}
-		if err := a.handle.checkAddedChannels(a.change, newChannels); err != nil {
 			return err
 		}
 		if err := admitContent(added); err != nil {

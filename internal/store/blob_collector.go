@@ -299,7 +299,6 @@ func (c *blobCollector) runMaintenance() {
 		// Until a recovery ends, a file without a reference may belong to a document that is about to return.
 		c.logFailure("indexing attachments failed", c.index.rebuild(ctx, c.index.phase.Load(), !d.NeedsRecovery()))
 		c.logFailure("expiring retained attachments failed", d.expireRetainedBlobs(ctx))
-		c.logFailure("applying pending revisions failed", d.reviewAllPendingRevisions(ctx))
 		c.logFailure("expiring staged content failed", d.staging.expireItems(ctx, stagedLifetime))
 		// The cost of a start or of a requested run must not grow with the unfinished transfers.
 		if time.Since(sweepTime).Abs() >= maintenanceInterval || d.staging.index.isEmpty() {

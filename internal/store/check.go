@@ -224,7 +224,7 @@ func (c *checker) checkState(id string, h *layout.Header) error {
 	if err := state.Validate(); err != nil {
 		return err
 	}
-	expected := buildHeader(state, revtree.UnionChannels(state.ChannelHistory(), h.Channels.GetHistory()))
+	expected := buildHeader(state, h.Channels.GetHistory())
 	if c.hasStaleHeaders {
 		expected.Channels, expected.LocalityKey = h.Channels, h.Channels.ComputeLocalityKey()
 		if state.LiveLeafCount() == 1 { // an earlier release does not list a delete conflict

@@ -19,7 +19,7 @@ func (c *change) computePathGapFlag() uint64 {
 
 // maySupplyFingerprints reports whether the document has a gap, and h is a server whose upload the write rules accept.
 func (h *Handle) maySupplyFingerprints(id string, pointer *layout.Header) bool {
-	return pointer.Flags&layout.FlagPathGap != 0 && h.access.Tier != TierDevice && h.checkWriteRules(channelHistory{id, true, pointer.Channels}, nil) == nil
+	return pointer.Flags&layout.FlagPathGap != 0 && h.access.Tier != TierDevice && h.checkWriteRules(id, pointer, nil) == nil
 }
 
 // offerFingerprints hides c, which removal covers, and changes it so that no removal does until the hubs have its fingerprints.

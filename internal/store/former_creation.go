@@ -5,6 +5,7 @@ import (
 
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/routing"
 )
 
 // WriteBranch durably stores edit, which creates a document, as a new branch if h could once read the document and
@@ -29,19 +30,13 @@ func (h *Handle) WriteBranch(edit Edit) (revision revtree.RevisionID, err error)
 		}
 		revision = selectBranchID(c.state, document.ComputeRevisionID(revtree.RevisionID{}, edit.Deleted, edit.Body, attachments))
 		edit.Path = []revtree.RevisionID{revision}
-		err = h.tryFormerAccess(func(h *Handle) (err error) {
-			if err = cmp.Or(h.checkWrite(c), h.checkStaleEdit(c, &edit), t.checkLocalIndexEdit(c, &edit)); err == nil {
-				_, err = h.applyRoutedEdit(t, c, &edit, c.previous.Sequence)
+		write := routing.Write{Revision: revision.RoutingRevision(), IsDeleted: edit.Deleted, LeavesNoLiveLeaf: edit.Deleted}
+		return h.tryFormerAccess(func(h *Handle) (err error) {
+			if err = cmp.Or(h.checkWriteRules(c.id, &c.previous, edit.Channels), h.checkStaleEdit(c, &edit), t.checkLocalIndexEdit(c, &edit)); err == nil {
+				_, err = h.applyEdit(t, c, &edit, func(*revtree.Leaf) (routing.State, error) { return h.routeUnseenBranch(c, write) })
 			}
 			return err
 		})
-		if err == nil && edit.Deleted && c.state.LiveLeafCount() > 0 && !c.state.HasDeleteConflict() {
-			write := h.beginWrite(c, &edit)
-			c.state.RaiseDeleteConflictCounter(c.state.DeleteConflictCounter() | 1)
-			write.Finish(c.state, revision)
-			t.noteOwnEdit(c, revtree.Result{Changed: true})
-		}
-		return err
 	})
 	return revision, cmp.Or(h.database.waitForEdits(point), err)
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
-	"github.com/portmere/coppice/internal/residency"
 	"github.com/portmere/coppice/internal/revtree"
 )
 
@@ -30,7 +29,6 @@ type leafOffer struct {
 	revisions     []revtree.RevisionID
 	maxGeneration uint64
 	isSoleLeaf    bool
-	push          residency.OfferedPush
 }
 
 // recordOffer ignores the usual offer, of one recent leaf. mayPrecedePath tells that the stored path may start above its parent.
@@ -88,7 +86,7 @@ func precedesWinnerPath(d *Document, missing []revtree.RevisionID) bool {
 	return isParentPruned(missing[0], winner.Generation(), len(d.State.Path(winner)))
 }
 
-// selectPrunedLookup returns the argument of residency.Write.SetPrunedLookup for edit. o may be nil.
+// selectPrunedLookup returns the lookup by which isStockDeletion finds a pruned parent of edit, or nil. o may be nil.
 func (o *leafOffer) selectPrunedLookup(edit *Edit, revsLimit int, wasPruned func(revtree.RevisionID) bool) func(revtree.RevisionID) bool {
 	switch {
 	case o == nil || !edit.Deleted:

@@ -9,14 +9,5 @@ func (t *transaction) deleteOwnedData(c *change) error {
 	if c.isReplaced {
 		t.deletePayload(c) // the parts of a wide document, and the fingerprints
 	}
-	if err := t.deleteStaged(c.id); err != nil {
-		return err
-	}
-	// Most eviction markers are of documents that this node never held, and need no tombstone.
-	key := t.database.buildAttestationKey(c.id)
-	exists, err := t.reader.containsKey(key)
-	if exists {
-		t.batch.Delete(key)
-	}
-	return err
+	return t.deleteStaged(c.id)
 }

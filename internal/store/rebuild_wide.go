@@ -68,7 +68,7 @@ func (l *wideSalvager) salvageDocument(id string, parts kv.Range) error {
 	if err != nil || state == nil {
 		return err
 	}
-	h := buildHeader(state, state.ChannelHistory())
+	h := buildHeader(state, history)
 	h.Sequence, h.Flags = latest.Sequence, h.Flags|layout.FlagRewritten
 	if latest.Sequence <= kept.Sequence {
 		h.Sequence = l.totals.Sequence + 1

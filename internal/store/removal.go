@@ -3,7 +3,6 @@ package store
 import (
 	"time"
 
-	"github.com/portmere/coppice/internal/residency"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/layout"
 )
@@ -18,7 +17,7 @@ func hasRetentionExpired(retainedAt int64) bool {
 	return retainedAt != 0 && time.Since(time.Unix(retainedAt, 0)) >= OwnEditRetention
 }
 
-// applyRemoval follows residency.Location.ApplyRemoval. origin is the sender's epoch.
+// applyRemoval hides c if removal is complete and covers it, and drops c if that is also confirmed. origin is the sender's epoch.
 func (t *transaction) applyRemoval(c *change, removal *Removal, origin uint64, result *MergeResult) error {
 	if removal.IsDiscarded {
 		return t.applyDiscard(c, removal, result)
@@ -50,10 +49,7 @@ func (t *transaction) applyRemoval(c *change, removal *Removal, origin uint64, r
 			return err
 		}
 	}
-	location := c.getLocation().ApplyRemoval(residency.Removal{
-		CoversState: covers, IsComplete: isComplete, IsDurable: removal.Confirmed && !t.mustRetain(c, removal),
-	})
-	if location == residency.Absent {
+	if covers && removal.Confirmed && !t.mustRetain(c, removal) {
 		result.Changed, result.Dropped = true, true
 		t.storeRemoval(c, removal, origin)
 		if len(removal.Channels) == 0 {
@@ -63,7 +59,7 @@ func (t *transaction) applyRemoval(c *change, removal *Removal, origin uint64, r
 		return nil
 	}
 	c.markForRefetch(removal.VersionVector)
-	result.Changed = c.setHidden(location == residency.Hidden, origin)
+	result.Changed = c.setHidden(c.isHidden || covers && isComplete, origin)
 	if covers && removal.Confirmed {
 		c.refetch.action, c.refetch.announced = refetchRetain, removal.VersionVector
 		t.database.ReleaseUnconfirmedRemovals()
@@ -80,17 +76,6 @@ func (c *change) listRequiredEntries() revtree.VersionVector {
 		return c.state.ListWriterEntries()
 	}
 	return c.state.VersionVector()
-}
-
-func (c *change) getLocation() residency.Location {
-	switch {
-	case c.state.LeafCount() == 0:
-		return residency.Absent
-	case c.isHidden:
-		return residency.Hidden
-	default:
-		return residency.Visible
-	}
 }
 
 // updateStub records removal in an eviction marker or a corrupt record, for this node's clients. A document that

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"slices"
 
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/routing"
 	"github.com/portmere/coppice/internal/store/kv"
 	"github.com/portmere/coppice/internal/store/layout"
 )
@@ -29,7 +29,7 @@ func (r *reader) collectReadableParts(id string) (*revtree.Assembler, error) {
 func (r *reader) buildSalvagedState(assembler *revtree.Assembler, salvage revtree.Salvage, latest *layout.Header) (*revtree.State, error) {
 	var readError error
 	hasPart := false
-	salvage.Digest = latest.Digest
+	salvage.Digest, salvage.Routing = latest.Digest, r.salvageRouting(salvage.DocumentID, latest)
 	salvage.LoadBody = func(revision revtree.RevisionID) []byte {
 		body, err := r.readWideBody(salvage.DocumentID, revision)
 		if !errors.Is(err, ErrCorruption) {
@@ -38,7 +38,6 @@ func (r *reader) buildSalvagedState(assembler *revtree.Assembler, salvage revtre
 		return bytes.Clone(body)
 	}
 	if state := assembler.BuildSalvagedState(salvage); hasPart && readError == nil && !isFalseDeletion(state, latest) {
-		keepAssignedChannels(state, latest)
 		return state, nil
 	}
 	return nil, readError
@@ -49,15 +48,18 @@ func isFalseDeletion(salvaged *revtree.State, latest *layout.Header) bool {
 	return salvaged.LiveLeafCount() == 0 && latest.Exists() && latest.Flags&layout.FlagDeleted == 0
 }
 
-// keepAssignedChannels forces the assignment of salvaged if it has lost the leaves that routed latest. The
-// remaining ones would otherwise return the document to their channels, and every peer would follow that move.
-func keepAssignedChannels(salvaged *revtree.State, latest *layout.Header) {
-	assignment := salvaged.Assignment()
-	if assignment.Number > 0 && !bytes.Equal(layout.EncodeChannelList(salvaged.ChannelHistory(), salvaged.CurrentChannels()), latest.Channels) &&
-		!slices.Equal(salvaged.CurrentChannels(), assignment.Channels) {
-		assignment.IsForced = true
-		salvaged.Assign(assignment)
+// salvageRouting returns the routing state in the record of the wide document latest. If that is lost, it returns
+// one that keeps the channels of the header, and yields to the assignments of any peer.
+func (r *reader) salvageRouting(id string, latest *layout.Header) routing.State {
+	if !latest.IsHeld() {
+		return routing.State{}
 	}
+	if stored, err := r.readRecord(id, latest); err == nil {
+		if state, isFound := revtree.DecodeHeadRouting(stored.Payload); isFound {
+			return state
+		}
+	}
+	return routing.NewRecoveredState(latest.Channels.GetHistory(), latest.Channels.GetCurrentChannels())
 }
 
 // salvageLeaves precedes the replacement of a corrupt wide state by one with the version vector received. If that would

@@ -3,8 +3,6 @@ package store
 import (
 	"bytes"
 
-	"github.com/portmere/coppice/internal/residency"
-	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/layout"
 )
 
@@ -23,11 +21,6 @@ func (d *Database) rebuildStaleHeader(id string, pointer *layout.Header) error {
 		c := t.byID[id]
 		if err := t.load(c); err != nil || c.state.LeafCount() == 0 {
 			return err
-		}
-		hasOldRouting := bytes.Equal(c.previous.Channels, layout.EncodeChannelList(c.getHistory(), c.state.LeafChannels()))
-		if hasOldRouting && !d.isDownstream() && residency.KeepOldRouting(c.state) {
-			t.noteOwnEdit(c, revtree.Result{Changed: true})
-			return nil
 		}
 		header := buildHeader(c.state, c.getHistory())
 		header.AddLocalFlags(c.previous.Flags)

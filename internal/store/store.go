@@ -82,8 +82,7 @@ type Store struct {
 	// skipsMaintenance is set by Repair, which must delete nothing that is intact.
 	skipsMaintenance bool
 	// hasTornTail is set from an inspection that found one until the next epochs start. It requires catalogSemaphore.
-	hasTornTail     bool
-	withdrawalCheck atomic.Pointer[WithdrawalCheck]
+	hasTornTail bool
 	// needsRepair makes the next open verify every table. It is set when Pebble finds a damaged one.
 	needsRepair atomic.Bool
 	// lastShortage belongs to isOutOfSpace.

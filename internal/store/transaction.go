@@ -57,8 +57,6 @@ type change struct {
 	// isHidden and isEvictedVersionReplicated are layout.FlagHidden and layout.FlagReplicated. hasOwnEdit is set by a
 	// change that did not come from an upstream.
 	isHidden, isEvictedVersionReplicated, hasOwnEdit bool
-	// isFromClient is set by a change that a client has replicated, and isFromUpstream by one of an upstream.
-	isFromClient, isFromUpstream bool
 	// hasNewPathGap sets layout.FlagPathGap.
 	hasNewPathGap bool
 
@@ -81,7 +79,12 @@ type change struct {
 
 // getHistory returns the stored channel history together with that of the working copy.
 func (c *change) getHistory() []string {
-	return revtree.UnionChannels(c.state.ChannelHistory(), c.previous.Channels.GetHistory())
+	return extendHistory(c.previous.Channels.GetHistory(), c.state)
+}
+
+// extendHistory adds the channels that were assigned to state, and those that it requests.
+func extendHistory(history []string, state *revtree.State) []string {
+	return revtree.UnionChannels(revtree.UnionChannels(state.Routing().History, state.CurrentChannels()), history)
 }
 
 // A durabilityPoint is what a caller must wait for before it reveals the result of a transaction.
@@ -281,9 +284,9 @@ func (c *change) buildNextHeader(subscription layout.ChannelSet) {
 	if winner := c.state.Winner(); winner == nil {
 		c.next = layout.Header{Flags: layout.FlagEvicted, Channels: layout.EncodeChannelList(revtree.UnionChannels(c.getHistory(), c.removedHistory), nil)}
 	} else {
-		c.next = buildHeader(c.state, c.getHistory())
+		c.next = buildHeader(c.state, c.previous.Channels.GetHistory())
 	}
-	c.next.AddLocalFlags(c.computeReassignedFlag() | c.computePathGapFlag() | c.computeRemovalFlags(subscription) | c.computeForwardedFlag(subscription) | c.computeLocalCreationFlag(subscription))
+	c.next.AddLocalFlags(c.computePathGapFlag() | c.computeRemovalFlags(subscription))
 	// The indexes of a record from a release without the register may disagree with its state.
 	c.isModified = c.isModified || !slices.Equal(c.next.Channels, c.previous.Channels) || (c.next.Flags^c.previous.Flags)&layout.FlagConflicted != 0
 }
@@ -314,13 +317,13 @@ func (t *transaction) encode(buffer []byte, c *change) ([]byte, error) {
 	return buffer, nil
 }
 
-// buildHeader returns the header of a non-empty state, without a sequence.
+// buildHeader returns the header of a non-empty state, without a sequence. history is that of the document's earlier header.
 func buildHeader(state *revtree.State, history []string) layout.Header {
 	winner := state.Winner()
 	h := layout.Header{
 		Digest: state.Digest(), LeafCount: uint64(state.LeafCount()),
 		Winner:   revtree.AppendRevisionID(make([]byte, 0, 24), winner.ID),
-		Channels: layout.EncodeChannelList(history, state.CurrentChannels()),
+		Channels: layout.EncodeChannelList(extendHistory(history, state), state.CurrentChannels()),
 	}
 	h.LocalityKey = h.Channels.ComputeLocalityKey()
 	if winner.Deleted {

@@ -157,10 +157,7 @@ func (s *transferSource) isPlainRecord(stored *layout.Record) bool {
 
 // describeRecord returns the Transfer of a record that isPlainRecord, without its Data.
 func (s *transferSource) describeRecord(stored *layout.Record, sequence uint64) Transfer {
-	transfer := Transfer{Sequence: sequence, Retained: s.subscription.MeetsCurrentChannels(stored.Channels)}
-	s.handle.describeHistory(&transfer, stored.Flags, stored.Channels)
-	transfer.describeAssignment(stored)
-	return transfer
+	return Transfer{Sequence: sequence, Retained: s.subscription.MeetsCurrentChannels(stored.Channels)}
 }
 
 func (s *transferSource) readTransfer(r *reader, request *TransferRequest) (transfer Transfer, err error) {
@@ -227,11 +224,9 @@ func (s *transferSource) buildTransfer(r *reader, request *TransferRequest, poin
 		transfer.Sequence = r.database.refetches.repeated.findFirstSequence(request.ID, pointer)
 		return transfer, nil
 	}
-	s.handle.describeHistory(&transfer, pointer.Flags, pointer.Channels)
 	if pointer.Flags&layout.FlagWide == 0 {
 		stored, err := r.readRecord(request.ID, pointer)
 		if err == nil {
-			transfer.describeAssignment(&stored)
 			s.encodeRecord(&stored, request, &transfer)
 		}
 		return transfer, err
@@ -239,9 +234,6 @@ func (s *transferSource) buildTransfer(r *reader, request *TransferRequest, poin
 	state, err := r.loadState(request.ID, pointer)
 	if err != nil {
 		return Transfer{}, err
-	}
-	if transfer.History != nil {
-		transfer.AssignmentNumber, transfer.VersionVector = state.Assignment().Number, slices.Clone(state.VersionVector())
 	}
 	data, encodeError := revtree.AppendTransfer(nil, state, request.HaveSet, revtree.TransferOptions{
 		MaxBodyBytes: request.getMaxBodyBytes(),

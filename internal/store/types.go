@@ -57,6 +57,8 @@ type Access struct {
 	ReadAll, WriteAll bool
 	Read, Write       []string
 	Tier              Tier
+	// CanAssign is the assign grant of routing.Access. Full access with TierHub implies it.
+	CanAssign bool
 }
 
 // IsFull reports whether a may read and write every channel.
@@ -222,13 +224,6 @@ type Transfer struct {
 	IsDelta bool
 	// Retained is set if the document is inside this node's own subscription.
 	Retained bool
-	// AssignmentNumber and VersionVector are those of the state, if History is set.
-	AssignmentNumber uint64
-	VersionVector    revtree.VersionVector
-	// History is the channel history, if the requester may need an Attestation to push the document
-	// to another node. IsReassigned is set if the history has grown on this node.
-	History      []string
-	IsReassigned bool
 	// Discarded covers the states that this node has discarded. It is set if the have set has one of their
 	// edits that the current state lacks.
 	Discarded revtree.VersionVector
@@ -263,6 +258,8 @@ type Incoming struct {
 	// Digest is that of the sender's state. Only ExpandDeltas sets it.
 	Digest  revtree.Digest
 	Removal *Removal
+	// displaces is the digest of a stored creation that a pending record holds, and that Transfer may therefore replace.
+	displaces revtree.Digest
 	// source is the record that ExpandDeltas read, which spares Merge a second read.
 	source struct {
 		sequence uint64
@@ -303,12 +300,8 @@ type MergeBatch struct {
 	LeavesAttachments bool
 	// RequiresFingerprints is that of revtree.Options.
 	RequiresFingerprints bool
-	// FromOldDevice and FromOldServer are residency.Link.IsOldDevice and IsOldServer.
-	FromOldDevice, FromOldServer bool
-	// FromDepot and FromHub are residency.Link.IsSenderDepot and IsSenderHub. FromHub counts only with TierHub.
+	// FromDepot and FromHub give the role that the sender states.
 	FromDepot, FromHub bool
-	// FromTablet is residency.Link.IsSenderTablet.
-	FromTablet bool
 	// Unobtainable lists content for which an upstream or DownloadForClient has answered ErrAbsentInFleet. It gets a missing marker.
 	Unobtainable []SoughtAttachment
 	// IsAbsenceUnconfirmed is set if one of those answers was ErrAbsenceUnconfirmed.

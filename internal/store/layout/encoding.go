@@ -86,6 +86,16 @@ func (l ChannelList) GetHistory() []string {
 	return history
 }
 
+// GetCurrentChannels returns the current channel set.
+func (l ChannelList) GetCurrentChannels() (channels []string) {
+	for name, isCurrent := range l.All() {
+		if isCurrent {
+			channels = append(channels, string(name))
+		}
+	}
+	return channels
+}
+
 // ComputeLocalityKey hashes the current channel set, so that documents with the same readers are adjacent.
 func (l ChannelList) ComputeLocalityKey() uint32 {
 	var hash uint64
