@@ -142,6 +142,14 @@ func (f *fleet) runRound(name string) {
 
 // checkRevocation requires that every server accepts a credential of hub until hub revokes it.
 func (f *fleet) checkRevocation(hub *cluster.Node, name string) {
+	token := f.issueToken(hub, name)
+	f.waitForTokenStatus(token, http.StatusOK)
+	f.sendRequest(hub, http.MethodDelete, client.JoinPath("_credentials", name), nil, nil)
+	f.waitForTokenStatus(token, http.StatusUnauthorized)
+}
+
+// issueToken returns the token of a new tablet that reads sharedChannel.
+func (f *fleet) issueToken(hub *cluster.Node, name string) string {
 	var issued struct {
 		Credentials []struct {
 			Token string `json:"token"`
@@ -149,28 +157,33 @@ func (f *fleet) checkRevocation(hub *cluster.Node, name string) {
 	}
 	request := fmt.Appendf(nil, `{"credentials":[{"name":%q,"role":"tablet","grants":{%q:{"read":[%q]}}}]}`, name, database, sharedChannel)
 	f.sendRequest(hub, http.MethodPost, "/_credentials", request, &issued)
-	waitForStatus := func(expectedStatus int) {
-		for _, n := range f.nodes {
-			if n.Config.Role == "tablet" {
-				continue
-			}
-			tlsConfig, err := n.Config.TLS.LoadClientConfig()
-			require.NoError(f.t, err)
-			device, err := client.New(client.Options{URL: n.URL(), Token: issued.Credentials[0].Token, TLS: tlsConfig})
-			require.NoError(f.t, err)
-			clustertest.WaitUntil(f.t, func() error {
-				err := device.DoJSON(f.t.Context(), http.MethodGet, client.JoinPath(database), nil, nil)
-				if err == nil && expectedStatus == http.StatusOK || remote.GetStatusCode(err) == expectedStatus {
-					return nil
-				}
-				return fmt.Errorf("credential %s on %s: expected status %d, got error %w", name, describeNode(n), expectedStatus, err)
-			})
-			device.CloseIdleConnections()
+	return issued.Credentials[0].Token
+}
+
+func (f *fleet) newDeviceClient(server *cluster.Node, token string) *client.Client {
+	tlsConfig, err := server.Config.TLS.LoadClientConfig()
+	require.NoError(f.t, err)
+	device, err := client.New(client.Options{URL: server.URL(), Token: token, TLS: tlsConfig})
+	require.NoError(f.t, err)
+	f.t.Cleanup(device.CloseIdleConnections)
+	return device
+}
+
+// waitForTokenStatus waits until every server answers a request with token with expectedStatus.
+func (f *fleet) waitForTokenStatus(token string, expectedStatus int) {
+	for _, n := range f.nodes {
+		if n.Config.Role == "tablet" {
+			continue
 		}
+		device := f.newDeviceClient(n, token)
+		clustertest.WaitUntil(f.t, func() error {
+			err := device.DoJSON(f.t.Context(), http.MethodGet, client.JoinPath(database), nil, nil)
+			if err == nil && expectedStatus == http.StatusOK || remote.GetStatusCode(err) == expectedStatus {
+				return nil
+			}
+			return fmt.Errorf("token on %s: expected status %d, got error %w", describeNode(n), expectedStatus, err)
+		})
 	}
-	waitForStatus(http.StatusOK)
-	f.sendRequest(hub, http.MethodDelete, client.JoinPath("_credentials", name), nil, nil)
-	waitForStatus(http.StatusUnauthorized)
 }
 
 // waitUntilConverged compares every node with the documents written since its last call, and
