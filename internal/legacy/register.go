@@ -5,7 +5,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/routing"
 )
 
 // Releases 0.3.0 and 0.4.0 keep their routing in reserved numbers of the version vector. Each channel's is the number of its
@@ -19,8 +19,8 @@ const (
 	// entryFormerPrefix precedes a channel that had no entry at an assignment, whose number is the value.
 	entryFormerPrefix = "\xffformer/"
 	entryRankPrefix   = "\xferank/"
-	// entryIssued is the highest routing.Assignment.Number that an upgraded server has had as current. Earlier releases only carry it.
-	entryIssued = "\xfeissued"
+	// entryIssuedPrefix precedes a channel; see Tree.getIssuedRank. Earlier releases only carry it.
+	entryIssuedPrefix = "\xfeissued/"
 
 	// unassignedNumber is the entry of a channel that a leaf has named without being assigned it.
 	unassignedNumber = 1
@@ -80,15 +80,12 @@ func (t Tree) includesRegister(number uint64, channels []string) bool {
 	return !slices.ContainsFunc(listEntryNames(channels), func(name string) bool { return t.VersionVector.GetReservedNumber(name) < number })
 }
 
-// writeForcedRegister makes channels the register of state, with rank. previous is its present register.
-func writeForcedRegister(state *revtree.State, previous register, rank uint64, channels []string) {
-	r := register{number: rank, channels: channels}
-	if rank <= previous.number {
-		r.number = (max(previous.number, unassignedNumber) + 1) | 1
-		state.RaiseReservedNumber(r.formatRankName(), rank+1)
+// getIssuedRank returns the rank of the latest assignment of the entry name that an upgraded server has issued, or 0.
+// A write on a hub needs no entry of its own, because no other move takes such a number.
+func (t Tree) getIssuedRank(name string) uint64 {
+	rank := t.VersionVector.GetReservedNumber(entryIssuedPrefix + name)
+	if number := t.VersionVector.GetReservedNumber(name); number%(tabletIncrement*routing.HubStep) == 0 {
+		return max(rank, number)
 	}
-	for _, name := range listEntryNames(channels) {
-		state.RaiseReservedNumber(name, r.number)
-	}
-	state.RaiseReservedNumber(entryForced, r.number)
+	return rank
 }

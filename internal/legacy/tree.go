@@ -37,9 +37,11 @@ func (t Tree) splitLeaves() (live, tombstones []*revtree.Leaf) {
 	return live, tombstones
 }
 
-func (t Tree) hasOddDeleteCounter() bool {
-	return t.VersionVector.GetReservedNumber(entryDeleteConflict)%2 == 1
+func (t Tree) getDeleteCounter() uint64 {
+	return t.VersionVector.GetReservedNumber(entryDeleteConflict)
 }
+
+func (t Tree) hasOddDeleteCounter() bool { return t.getDeleteCounter()%2 == 1 }
 
 // deriveChannels returns the current channels as release 0.4.0 computes them. r is the register of t.
 func (t Tree) deriveChannels(r register) []string {
@@ -56,7 +58,7 @@ func (t Tree) deriveChannels(r register) []string {
 		return uniteLeafChannels(live)
 	}
 	assigned := filterLeaves(live, func(leaf *revtree.Leaf) bool { return containsAll(r.channels, leaf.Channels) })
-	if unrecorded := t.listUnrecordedChannels(r); len(unrecorded) > 0 {
+	if unrecorded, hasMarks := t.listChannelsWithoutEntry(r); hasMarks && len(unrecorded) > 0 {
 		if len(live) == 0 {
 			return unrecorded
 		}
@@ -89,20 +91,16 @@ func (t Tree) deriveTombstoneChannels(tombstones []*revtree.Leaf) []string {
 	return channels
 }
 
-// listUnrecordedChannels returns the channels that release 0.1.0 or 0.2.0, which have no register, added after r. Release 0.4.0
-// marks the former channels at each assignment, so they are those with neither an entry nor a mark.
-func (t Tree) listUnrecordedChannels(r register) (channels []string) {
-	hasMarks := false
+// listChannelsWithoutEntry returns the channels with neither an entry nor a mark. Release 0.4.0 marks the former channels at each
+// assignment. So if r hasMarks, release 0.1.0 or 0.2.0, which have no register, added the result after r.
+func (t Tree) listChannelsWithoutEntry(r register) (channels []string, hasMarks bool) {
 	for _, channel := range t.History {
 		mark := t.VersionVector.GetReservedNumber(entryFormerPrefix + channel)
 		if hasMarks = hasMarks || mark == r.number; mark == 0 && t.VersionVector.GetReservedNumber(channel) == 0 {
 			channels = append(channels, channel)
 		}
 	}
-	if !hasMarks {
-		return nil
-	}
-	return channels
+	return channels, hasMarks
 }
 
 func filterLeaves(leaves []*revtree.Leaf, isIncluded func(*revtree.Leaf) bool) []*revtree.Leaf {
