@@ -22,6 +22,8 @@ type Options struct {
 	PeerDocumentCount uint64
 	// MaxEntryBytes, unless 0, limits the entry before compression.
 	MaxEntryBytes int
+	// OmitsRouting tells that the receiver runs release 0.4.0.
+	OmitsRouting bool
 }
 
 // An Encoder builds one Block at a time. The zero value is ready.
@@ -103,6 +105,9 @@ func (e *Encoder) truncate(p position) {
 func (e *Encoder) AppendEntry(document *Document, options *Options) bool {
 	if e.IsFull() || e.state.load(document) != nil || len(e.state.Leaves) > maxLeafCount || len(e.state.versionVector) > maxDotCount {
 		return false
+	}
+	if options.OmitsRouting {
+		e.state.OmitRouting()
 	}
 	if e.entryCount == 0 {
 		e.referenceBytes = selectReferenceBytes(options.PeerDocumentCount)

@@ -18,6 +18,8 @@ type Local struct {
 
 // An Expander turns entries into transfers. It holds scratch space, and the zero value is ready.
 type Expander struct {
+	// OmitsRouting tells that the sender runs release 0.4.0.
+	OmitsRouting bool
 	// Budget, if set, bounds the searches that fail.
 	Budget *Budget
 
@@ -85,6 +87,9 @@ func (x *Expander) parseLocal(encodedState []byte) bool {
 		state, stateError := revtree.ParseState(x.local.Leaves, encodedState)
 		versionVector, versionVectorError := revtree.DecodeDots(x.localVersionVector, state.VersionVector)
 		if stateError == nil && versionVectorError == nil {
+			if x.OmitsRouting {
+				state.OmitRouting()
+			}
 			x.local, x.localVersionVector = state, versionVector
 			return true
 		}

@@ -25,14 +25,10 @@ func DeriveRouting(tree Tree, indexedChannels []string, isFinal bool) routing.St
 	isOpen := len(live) == 0 || tree.hasOddDeleteCounter()
 	if isOpen || tree.getDeleteCounter() > 0 {
 		for _, tombstone := range tombstones {
-			state.Deletions = append(state.Deletions, routing.Deletion{Revision: convertRevision(tombstone.ID), IsOverridden: !isOpen})
+			state.Deletions = append(state.Deletions, routing.Deletion{Revision: tombstone.ID.RoutingRevision(), IsOverridden: !isOpen})
 		}
 	}
 	return routing.Normalize(state)
-}
-
-func convertRevision(id revtree.RevisionID) routing.Revision {
-	return routing.Revision{Generation: id.Generation(), Fingerprint: id.Fingerprint()}
 }
 
 // listPossibleMoves returns the channels to which a server of 0.2.0 may have moved a document after r, an assignment of 0.3.0,

@@ -99,7 +99,7 @@ func selectDeletions(client, server Side) []routing.Deletion {
 	}
 	isUnmarked := map[routing.Revision]bool{}
 	for leaf := range server.Tree.Leaves {
-		isUnmarked[convertRevision(leaf.ID)] = true
+		isUnmarked[leaf.ID.RoutingRevision()] = true
 	}
 	for _, deletion := range server.Routing.Deletions {
 		delete(isUnmarked, deletion.Revision)

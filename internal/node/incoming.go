@@ -123,6 +123,11 @@ func (n *Node) StartSync(ctx context.Context, conn net.Conn, handle *store.Handl
 
 func (s *incomingSession) handleHello(peer *protocol.Hello) error {
 	n, database, access := s.node, s.handle.Database(), s.handle.Access()
+	if peer.ReplicaID != 0 && peer.Role != string(RoleTablet) {
+		if err := n.checkServerVersion(database.Name(), peer); err != nil {
+			return err
+		}
+	}
 	trusted := access.IsFull()
 	// Hubs are served during recovery, or two empty ones would wait for each other. One whose
 	// credential cannot be judged yet has read access to authDatabase only.

@@ -118,6 +118,9 @@ func (l *link) checkRecovery() error {
 
 func (o *sessionObserver) observeHello(peer *protocol.Hello) error {
 	l, delivery := o.link, &o.session.delivery
+	if err := l.node.checkServerVersion(l.settings.Database, peer); err != nil {
+		return err
+	}
 	delivery.Server, delivery.Coverage = peer.Name, (*readiness.Coverage)(peer.Coverage)
 	o.session.unrecoveredHashes = peer.UnrecoveredHashes
 	delivery.IsHub, o.session.hasHello = peer.Role == string(RoleHub), true

@@ -125,6 +125,9 @@ func (s *session) acceptHello(ctx context.Context, message protocol.Message, pro
 			return err
 		}
 	}
+	if !peer.Capabilities.Has(protocol.CapabilityVersion5) {
+		s.options.Handle = s.options.Handle.WithoutRouting()
+	}
 	s.peer = peer
 	s.negotiateHeartbeats()
 	if !s.isClient {

@@ -103,7 +103,7 @@ func (l *EncodedLeaf) getPath() path { return path{l.ID, ancestorList{l.Ancestor
 // AppendEncodedTransfer is AppendTransfer for an encoded state.
 func AppendEncodedTransfer(dst, encodedState, encodedHaveSet []byte, options TransferOptions) ([]byte, error) {
 	if !options.mayLimit(len(encodedState)) {
-		if transfer, ok := appendNarrowTransfer(dst, encodedState, encodedHaveSet); ok {
+		if transfer, ok := appendNarrowTransfer(dst, encodedState, encodedHaveSet, options.OmitsRouting); ok {
 			return transfer, nil
 		}
 	}
@@ -121,7 +121,7 @@ func (o *TransferOptions) mayLimit(stateBytes int) bool {
 
 // appendNarrowTransfer returns false unless the state is narrow and has all its bodies, and the
 // have set is valid and not a sketch.
-func appendNarrowTransfer(dst, encodedState, encodedHaveSet []byte) ([]byte, bool) {
+func appendNarrowTransfer(dst, encodedState, encodedHaveSet []byte, omitsRouting bool) ([]byte, bool) {
 	var leafBuffer [4]EncodedLeaf
 	var versionVectorBuffer [32]Dot
 	var dotBuffer [2]Dot
@@ -142,6 +142,9 @@ func appendNarrowTransfer(dst, encodedState, encodedHaveSet []byte) ([]byte, boo
 		if !needsBody {
 			leaf.Body = nil
 		}
+	}
+	if omitsRouting {
+		s.OmitRouting()
 	}
 	return s.AppendTransfer(dst), true
 }

@@ -35,6 +35,8 @@ type TransferOptions struct {
 	// MaxPathBytes shortens the paths when their total is larger, which never
 	// affects the leaves of a merge between version vectors. 0 means DefaultMaxPathBytes.
 	MaxPathBytes int
+	// OmitsRouting tells that the receiver runs release 0.4.0.
+	OmitsRouting bool
 	// LoadBody returns the body of a leaf whose Body is nil.
 	LoadBody func(leaf *Leaf) ([]byte, error)
 }
@@ -87,7 +89,7 @@ func AppendTransfer(dst []byte, s *State, encodedHaveSet []byte, options Transfe
 			if _, err := loadBodies(difference.leaves, options); err != nil {
 				return dst, err
 			}
-			return s.appendContent(encoded, difference.versionVector, difference.leaves, false, options.MaxPathBytes), nil
+			return s.appendContent(encoded, difference.versionVector, difference.leaves, false, options), nil
 		}
 		if len(s.branches) > maxNarrowLeaves {
 			return AppendSketchRefusal(dst), nil
@@ -110,14 +112,19 @@ func AppendTransfer(dst []byte, s *State, encodedHaveSet []byte, options Transfe
 			leaves[index].ancestors = ancestorList{}
 		}
 	}
-	return s.appendContent(append(dst, kind), s.versionVector, leaves, true, options.MaxPathBytes), nil
+	return s.appendContent(append(dst, kind), s.versionVector, leaves, true, options), nil
 }
 
 // AppendSketchRefusal appends the transfer that makes a receiver repeat its request with AppendLeafHaveSet.
 func AppendSketchRefusal(dst []byte) []byte { return append(dst, transferRefused) }
 
-func (s *State) appendContent(dst []byte, versionVector VersionVector, leaves []outgoingLeaf, isWhole bool, maxPathBytes int) []byte {
-	limitPaths(leaves, maxPathBytes)
+func (s *State) appendContent(dst []byte, versionVector VersionVector, leaves []outgoingLeaf, isWhole bool, options TransferOptions) []byte {
+	if options.OmitsRouting {
+		tree := *s
+		tree.carriedRouting = carriedRouting{}
+		s = &tree
+	}
+	limitPaths(leaves, options.MaxPathBytes)
 	const typicalLeafHeaderBytes = 64
 	size := 0
 	for _, leaf := range leaves {

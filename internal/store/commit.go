@@ -22,6 +22,7 @@ func (t *transaction) commit(point *durabilityPoint) error {
 		c := &t.changes[index]
 		c.next = c.previous
 		if c.isModified || c.isRewritten {
+			d.updateRegister(c)
 			c.buildNextHeader(subscription)
 			err := indexes.addChange(c)
 			if err == nil {

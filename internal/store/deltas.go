@@ -32,7 +32,7 @@ type DeltaOptions struct {
 // left to ReadTransfers. For any other, t is as in ReadTransfers, but has no Data.
 func (h *Handle) ReadDeltas(encoder *delta.Encoder, requests []DeltaRequest, options DeltaOptions, visit func(index int, t Transfer, isEncoded bool) (more bool)) error {
 	source := h.newTransferSource(options.Scope)
-	entryOptions := delta.Options{Base: options.Base, PeerDocumentCount: options.PeerDocumentCount, MaxEntryBytes: options.MaxEntryBytes}
+	entryOptions := delta.Options{Base: options.Base, PeerDocumentCount: options.PeerDocumentCount, MaxEntryBytes: options.MaxEntryBytes, OmitsRouting: h.omitsRouting}
 	err := h.database.read(func(r *reader) error {
 		for index := range requests {
 			request := &requests[index]

@@ -16,7 +16,7 @@ import (
 // A transfer that is safe only for the current state fails a later Merge with revtree.ErrStaleHaveSet.
 func (h *Handle) ExpandDeltas(entries []delta.Entry) ([]Incoming, error) {
 	documents := make([]Incoming, len(entries))
-	var expander delta.Expander
+	expander := delta.Expander{OmitsRouting: h.omitsRouting}
 	if !h.trustsLeaves() {
 		budget, _ := h.database.deltaBudgets.LoadOrStore(h.access.Name, delta.NewBudget())
 		expander.Budget = budget.(*delta.Budget)

@@ -18,6 +18,8 @@ type Handle struct {
 	read, write layout.ChannelSet
 	// readsHidden is set by WithHidden.
 	readsHidden bool
+	// omitsRouting is set by WithoutRouting.
+	omitsRouting bool
 	// withholdsUnrecovered is set by WithoutUnrecovered.
 	withholdsUnrecovered bool
 	// omitsRemovalsThrough is set by WithoutPastRemovals.

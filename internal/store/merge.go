@@ -144,7 +144,7 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 	if merged.Changed && !batch.FromUpstream && c.state.LeafCount() > 1 {
 		result.PreviousChannels = c.previous.Channels.GetCurrentChannels()
 	}
-	if (merged.Changed || c.refetch.action == refetchEndDispute) && c.state.Digest() == transfer.Digest() {
+	if (merged.Changed || c.refetch.action == refetchEndDispute) && h.convertDigest(c.state.Digest(), c.state.RoutingDigest()) == transfer.Digest() {
 		c.origin = batch.Origin
 	} else if merged.Changed && !batch.FromUpstream && transfer.HasLeavesOf(c.state) {
 		c.origin = DeriveAmendedOrigin(batch.Origin) // This node has issued an assignment, or added its dot to a leaf whose id it cannot verify.

@@ -40,7 +40,7 @@ const (
 // listMigrations returns every migration, in the order in which they run.
 func listMigrations() []migration {
 	return []migration{
-		{targetVersion: 4, positionKey: staleHeaderKey, migrateDocument: (*Database).rebuildStaleHeader},
+		{targetVersion: 5, positionKey: staleHeaderKey, migrateDocument: (*Database).rebuildStaleHeader},
 		{targetVersion: 4, positionKey: shortPathKey},
 	}
 }

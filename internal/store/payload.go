@@ -42,6 +42,7 @@ func (r *reader) loadPrivateState(id string, h *layout.Header) (*revtree.State, 
 	} else if state, err = revtree.DecodeState(getEncodedState(stored.Payload)); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrCorruption, err)
 	}
+	r.database.migrateRouting(state, h)
 	// A repair has no digest for a narrow state, which the checksum of its record covers.
 	if h.Digest != 0 && state.Digest() != h.Digest {
 		return nil, fmt.Errorf("%w: digest %016x, expected %016x", ErrCorruption, state.Digest(), h.Digest)

@@ -10,6 +10,7 @@ import (
 // routeTransfer returns the routing state that the loaded document c has after the merge of transfer.
 // It returns errCovered instead of refusing a transfer that adds nothing.
 func (h *Handle) routeTransfer(c *change, transfer *revtree.Transfer, batch *MergeBatch) (admission routing.Admission, err error) {
+	migrateTransfer(transfer, batch)
 	switch d := h.database; {
 	case batch.FromUpstream && d.isDownstream() && (d.isTablet() || len(transfer.Routing().Requests) == 0):
 		return d.routePull(c, transfer), nil
@@ -23,6 +24,7 @@ func (h *Handle) routeTransfer(c *change, transfer *revtree.Transfer, batch *Mer
 		if len(push.State.Requests) > 0 || push.State.IsAhead(c.state.Routing()) {
 			push.HasEveryEdit = c.state.HasEveryEdit(func(leaf *revtree.Leaf) bool { return transfer.VersionVector().CoversAny(leaf.Dots) })
 		}
+		push.State = h.reconcilePush(c, transfer, push.HasEveryEdit)
 		admission, err = h.admitChange(d.describeServer(c), c, push)
 	}
 	if errors.Is(err, ErrForbidden) && h.isTransferCovered(c, transfer) {
@@ -33,7 +35,7 @@ func (h *Handle) routeTransfer(c *change, transfer *revtree.Transfer, batch *Mer
 
 // routePull applies routing.Pull. A tablet that syncs with another carries its requests to a server, unless it has its own.
 func (d *Database) routePull(c *change, transfer *revtree.Transfer) routing.Admission {
-	local, served := c.state.Routing(), transfer.Routing()
+	local, served := reconcilePull(c, transfer), transfer.Routing()
 	if !c.state.HasRouting() {
 		return routing.Admission{State: served}
 	}

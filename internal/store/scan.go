@@ -170,6 +170,7 @@ func (s *feedScan) addCursor(iterator *kv.Iterator, cursor Cursor) error {
 			return err
 		}
 		entry := &found[len(found)-1]
+		entry.Digest = s.handle.convertDigest(h.Digest, h.RoutingDigest)
 		entry.Dropped, entry.IsRemovedBySingleCopy = s.handle.isRemoved(&h), s.handle.database.isRemovedBySingleCopy(entry.ID, &h)
 		if s.options.Limit > 0 && len(found)-startIndex > s.options.Limit {
 			return kv.ErrStopIteration

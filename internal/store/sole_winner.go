@@ -43,9 +43,10 @@ func (r *reader) loadWinnerState(id string, h *layout.Header) *revtree.State {
 		return nil
 	}
 	state := assembler.BuildWinnerState(stored.Payload, h.Digest, int(h.LeafCount))
-	if state != nil {
-		d.cacheWideState(id, state)
+	if state == nil || !state.HasRouting() { // migrateRouting needs the tombstones.
+		return nil
 	}
+	d.cacheWideState(id, state)
 	return state
 }
 

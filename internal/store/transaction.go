@@ -321,7 +321,7 @@ func (t *transaction) encode(buffer []byte, c *change) ([]byte, error) {
 func buildHeader(state *revtree.State, history []string) layout.Header {
 	winner := state.Winner()
 	h := layout.Header{
-		Digest: state.Digest(), LeafCount: uint64(state.LeafCount()),
+		Digest: state.Digest(), RoutingDigest: state.RoutingDigest(), LeafCount: uint64(state.LeafCount()),
 		Winner:   revtree.AppendRevisionID(make([]byte, 0, 24), winner.ID),
 		Channels: layout.EncodeChannelList(extendHistory(history, state), state.CurrentChannels()),
 	}

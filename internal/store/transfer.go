@@ -22,7 +22,7 @@ func (h *Handle) CompareOffers(offers []Offer) ([]OfferComparison, error) {
 	comparisons := make([]OfferComparison, len(offers))
 	var wideIndexes []int
 	err := d.readHeaders(len(offers), func(index int) string { return offers[index].ID }, func(r *reader, index int, pointer *layout.Header) error {
-		if pointer.Flags&layout.FlagWide != 0 && !d.matchesOffer(offers[index], pointer) {
+		if pointer.Flags&layout.FlagWide != 0 && !h.matchesOffer(offers[index], pointer) {
 			wideIndexes = append(wideIndexes, index)
 			return nil
 		}
@@ -52,15 +52,15 @@ func (h *Handle) ReadLeafHaveSet(id string) ([]byte, error) {
 
 // matchesOffer reports whether the pointer alone proves that offer brings nothing.
 // The record of a document that is marked for refetch may be corrupt, and a hidden one may have returned.
-func (d *Database) matchesOffer(offer Offer, pointer *layout.Header) bool {
-	return offer.Digest == pointer.Digest && !pointer.IsHidden() && !d.refetches.contains(offer.ID)
+func (h *Handle) matchesOffer(offer Offer, pointer *layout.Header) bool {
+	return offer.Digest == h.convertDigest(pointer.Digest, pointer.RoutingDigest) && !pointer.IsHidden() && !h.database.refetches.contains(offer.ID)
 }
 
 func (h *Handle) compareOffer(r *reader, offer Offer, pointer *layout.Header, listsLeaves bool, comparison *OfferComparison) error {
 	if !pointer.IsHeld() || !h.read.MeetsHistory(pointer.Channels) && !h.write.MeetsHistory(pointer.Channels) {
 		return nil
 	}
-	if h.database.matchesOffer(offer, pointer) {
+	if h.matchesOffer(offer, pointer) {
 		*comparison = OfferComparison{Equal: true, Held: true}
 		return nil
 	}
@@ -76,7 +76,7 @@ func (h *Handle) compareOffer(r *reader, offer Offer, pointer *layout.Header, li
 		_ = h.database.reportCorruptDocument(offer.ID, err) // logged; the peer's copy repairs it
 	case err != nil:
 		return err
-	case offer.Digest == pointer.Digest && !pointer.IsHidden() && h.database.refetches.lost.getReportCount(offer.ID) == 0:
+	case offer.Digest == h.convertDigest(pointer.Digest, pointer.RoutingDigest) && !pointer.IsHidden() && h.database.refetches.lost.getReportCount(offer.ID) == 0:
 		// An equal offer cancels the document's download, which must not happen to that of a lost attachment.
 		*comparison = OfferComparison{Equal: true, Held: true}
 	default:
@@ -196,7 +196,7 @@ func (s *transferSource) readTransfer(r *reader, request *TransferRequest) (tran
 
 // encodeRecord sets the Data of transfer, or its Err for a malformed have set.
 func (s *transferSource) encodeRecord(stored *layout.Record, request *TransferRequest, transfer *Transfer) {
-	data, err := revtree.AppendEncodedTransfer(s.buffer[:0], getEncodedState(stored.Payload), request.HaveSet, revtree.TransferOptions{MaxBodyBytes: request.getMaxBodyBytes()})
+	data, err := revtree.AppendEncodedTransfer(s.buffer[:0], getEncodedState(stored.Payload), request.HaveSet, revtree.TransferOptions{MaxBodyBytes: request.getMaxBodyBytes(), OmitsRouting: s.handle.omitsRouting})
 	transfer.Err = err
 	if err == nil {
 		transfer.Data, s.buffer = data, data
@@ -236,7 +236,7 @@ func (s *transferSource) buildTransfer(r *reader, request *TransferRequest, poin
 		return Transfer{}, err
 	}
 	data, encodeError := revtree.AppendTransfer(nil, state, request.HaveSet, revtree.TransferOptions{
-		MaxBodyBytes: request.getMaxBodyBytes(),
+		MaxBodyBytes: request.getMaxBodyBytes(), OmitsRouting: s.handle.omitsRouting,
 		LoadBody: func(leaf *revtree.Leaf) (body []byte, _ error) {
 			body, err = r.loadBody(request.ID, leaf)
 			return body, err

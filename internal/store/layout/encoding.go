@@ -29,6 +29,7 @@ const (
 	FlagForwarded                   // a client has pushed the document, which was never in the subscription
 	FlagLocalCreation               // the state began with a write or a client's push, and no upstream has changed it
 	FlagPathGap                     // hubs only: another server may have fingerprints that this one lacks
+	flagRoutingDigest               // encoded pointers and entries only: Header.RoutingDigest follows the flags
 
 	// localFlags cannot be derived from the state, so the record stores them.
 	localFlags = FlagReassigned | FlagHidden | FlagPulledOnly | FlagReplicated | FlagForwarded | FlagLocalCreation | FlagPathGap
@@ -155,13 +156,15 @@ func (s ChannelSet) Intersect(other ChannelSet) ChannelSet {
 
 // A Header is what the indexes know about a document. The zero value is an absent document.
 type Header struct {
-	Sequence    uint64
-	Flags       uint64
-	Digest      revtree.Digest
-	LocalityKey uint32
-	LeafCount   uint64
-	Winner      []byte // encoded revision id; empty for an eviction marker
-	Channels    ChannelList
+	Sequence uint64
+	Flags    uint64
+	Digest   revtree.Digest
+	// RoutingDigest is the part of Digest that release 0.4.0 lacks.
+	RoutingDigest revtree.Digest
+	LocalityKey   uint32
+	LeafCount     uint64
+	Winner        []byte // encoded revision id; empty for an eviction marker
+	Channels      ChannelList
 	// Payload is that of the record, possibly decompressed. Only a header from the documentCache has it.
 	Payload []byte
 }
@@ -187,7 +190,11 @@ func (h *Header) AddLocalFlags(flags uint64) {
 func (h *Header) appendFields(dst []byte, flags uint64, channels ChannelList) []byte {
 	dst = binary.LittleEndian.AppendUint64(dst, uint64(h.Digest))
 	dst = AppendField(dst, h.Winner)
-	dst = binary.AppendUvarint(dst, flags)
+	if h.RoutingDigest == 0 {
+		dst = binary.AppendUvarint(dst, flags)
+	} else {
+		dst = binary.LittleEndian.AppendUint64(binary.AppendUvarint(dst, flags|flagRoutingDigest), uint64(h.RoutingDigest))
+	}
 	dst = binary.AppendUvarint(dst, h.LeafCount)
 	dst = binary.LittleEndian.AppendUint32(dst, h.LocalityKey)
 	return AppendField(dst, []byte(channels))
@@ -196,7 +203,10 @@ func (h *Header) appendFields(dst []byte, flags uint64, channels ChannelList) []
 func (h *Header) readFields(d *binread.Decoder) {
 	h.Digest = revtree.Digest(d.ReadUint64())
 	h.Winner = d.ReadField()
-	h.Flags = d.ReadUvarint()
+	h.Flags, h.RoutingDigest = d.ReadUvarint(), 0
+	if h.Flags&flagRoutingDigest != 0 {
+		h.Flags, h.RoutingDigest = h.Flags&^flagRoutingDigest, revtree.Digest(d.ReadUint64())
+	}
 	h.LeafCount = d.ReadUvarint()
 	h.LocalityKey = d.ReadUint32()
 	h.Channels = d.ReadField()
