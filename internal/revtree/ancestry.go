@@ -6,6 +6,9 @@ import (
 	"slices"
 )
 
+// MaxExportedFingerprintBytes keeps _revisions within document.MaxBodyBytes.
+const MaxExportedFingerprintBytes = 2 << 20
+
 // Ancestry identifies the superseded revisions of an exported document, which its paths do not list once they are pruned.
 // Its version vector is true only of a state that contains all of Leaves. Its numbers are binary, because JSON tools round 64-bit integers.
 type Ancestry struct {
@@ -94,7 +97,7 @@ func (a *Ancestry) hasFingerprint(id RevisionID) bool {
 	}
 	fingerprint := id.Fingerprint()
 	for encoded := range slices.Chunk(a.Fingerprints[blockStart], 8) {
-		if binary.LittleEndian.Uint64(encoded) == fingerprint {
+		if stored := binary.LittleEndian.Uint64(encoded); stored == fingerprint || stored == ToggleCovered(fingerprint) {
 			return true
 		}
 	}

@@ -10,12 +10,13 @@ import (
 //	haveSetLeaves: version vector, leaf count, leaf ids in descending order
 //	haveSetSketch: element sum, sketch
 //	haveSetStaged: version vector, then another have set that is not haveSetStaged
-//	haveSetFingerprints: a have set of another kind; only at the start
+//	haveSetFingerprints, haveSetFingerprintRequest: see fingerprint_exchange.go; only at the start
 const (
 	haveSetLeaves = 1 + iota
 	haveSetSketch
 	haveSetStaged
 	haveSetFingerprints
+	haveSetFingerprintRequest
 )
 
 // haveSet is a decoded have set.
@@ -102,11 +103,9 @@ func IsSuperseded(documentID string, transfer, encodedHaveSet []byte) bool {
 // decodeHaveSet appends to the two empty buffers, so a small have set needs no allocation.
 func decodeHaveSet(data []byte, versionVectorBuffer VersionVector, leafIDBuffer []RevisionID) (haveSet, error) {
 	var decoded haveSet
-	if RequestsFingerprints(data) {
-		data = data[1:]
-	}
 	d := newDecoder(data)
-	if len(data) > 0 && data[0] == haveSetStaged {
+	d.readFingerprintRequest()
+	if len(d.Data) > 0 && d.Data[0] == haveSetStaged {
 		d.ReadUint8()
 		decoded.staged = d.readDots(nil)
 	}

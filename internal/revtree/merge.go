@@ -35,9 +35,7 @@ func (s *State) MergeTransfer(transfer *Transfer, options Options) (Result, erro
 	}
 	m := merger{state: s, options: options, versionVector: transfer.versionVector, channelHistory: transfer.channelHistory}
 	m.incoming, m.isListing = slices.Clone(transfer.branches), transfer.kind == transferListing
-	if options.RequiresFingerprints {
-		m.senderFingerprints = transfer.fingerprints
-	}
+	m.senderFingerprints = transfer.fingerprints
 	if transfer.answersSketch() {
 		var err error
 		if m.difference, err = s.newDifferenceView(transfer); err != nil {
@@ -64,8 +62,11 @@ type merger struct {
 	isWrite        bool            // incoming is one revision without dots
 	isListing      bool            // incoming has no paths, and is admitted but never applied
 
-	// senderFingerprints is nil unless Options.RequiresFingerprints is set and the transfer has them.
-	senderFingerprints FingerprintBlocks
+	// senderFingerprints is nil unless the transfer has them. Without them, minDemand and any higher demand refuse it.
+	senderFingerprints *fingerprintReply
+	minDemand          FingerprintDemand
+	// gaps, unless nil, replaces those of Options.LoadGaps.
+	gaps *Gaps
 
 	verifier   counterVerifier
 	decided    []*branch // the local branches whose outcome is not outcomeUndecided
@@ -90,12 +91,10 @@ func (m *merger) run() (Result, error) {
 	if m.isListing {
 		return Result{}, ErrPathsOmitted
 	}
-	if err := m.checkFingerprints(); err != nil {
-		return Result{}, err
+	if m.senderFingerprints == nil && m.options.FingerprintDemand >= m.minDemand {
+		return Result{}, ErrFingerprintsOmitted
 	}
-	if m.options.OnPrune != nil {
-		m.senderFingerprints.Visit(m.options.OnPrune)
-	}
+	m.storeSenderFingerprints()
 	previousSum := s.elementSum
 	m.applyChanges()
 	s.channelHistory = UnionChannels(s.channelHistory, newChannels)
@@ -123,6 +122,7 @@ func (m *merger) decideOutcomes() {
 	m.decideIncoming()
 	m.decideLocal()
 	m.reissueCovered()
+	m.refuteCounters()
 }
 
 func (m *merger) clearOutcomes() {
@@ -269,17 +269,6 @@ func (m *merger) decideIncoming() {
 			b.outcome = outcomeAdded
 		}
 	}
-}
-
-// wasPruned skips the lookup for a child of a local leaf: that replaces a leaf and adds no conflict.
-func (m *merger) wasPruned(b *branch) bool {
-	if m.options.WasPruned == nil {
-		return false
-	}
-	if b.ancestors.count > 0 && m.state.findBranch(b.getPath().getParent()) != nil {
-		return false
-	}
-	return m.options.WasPruned(b.ID)
 }
 
 // decideLocal drops the local leaves that the sender has seen and does not hold.

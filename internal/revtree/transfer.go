@@ -14,7 +14,8 @@ import (
 //	transferRefused: nothing; the states differ by more than a sketch can list
 //	transferListing: transferWhole without any body or ancestor; it only names the bodies to stage
 //	transferConditional: a digest and a transferWhole; never sent, see AppendConditionalTransfer
-//	transferFingerprints: FingerprintBlocks and a transfer of another kind
+//	transferFingerprints, transferFingerprintReply: see fingerprint_exchange.go; a transfer of another kind follows
+//	transferOmitted: the digest of a state that the receiver has kept; see RestoreOmittedState
 const (
 	transferWhole = iota
 	transferDifference
@@ -22,6 +23,8 @@ const (
 	transferListing
 	transferConditional
 	transferFingerprints
+	transferFingerprintReply
+	transferOmitted = 0xff
 )
 
 // DefaultMaxPathBytes holds 20,000 disjoint paths of 100 ids.
@@ -55,7 +58,7 @@ type Transfer struct {
 	isConditional  bool
 	expectedDigest Digest
 	// fingerprints is nil unless the have set asked for them.
-	fingerprints FingerprintBlocks
+	fingerprints *fingerprintReply
 }
 
 func (t *Transfer) answersSketch() bool {
@@ -204,11 +207,7 @@ func limitPaths(leaves []outgoingLeaf, maxBytes int) {
 // DecodeTransfer decodes untrusted bytes. The result aliases data.
 func DecodeTransfer(data []byte) (*Transfer, error) {
 	d := newDecoder(data)
-	transfer := &Transfer{kind: d.ReadUint8()}
-	if transfer.kind == transferFingerprints {
-		transfer.fingerprints = d.readFingerprintBlocks()
-		transfer.kind = d.ReadUint8()
-	}
+	transfer := &Transfer{fingerprints: d.readFingerprintReply(), kind: d.ReadUint8()}
 	if transfer.kind == transferConditional {
 		transfer.isConditional, transfer.expectedDigest = true, Digest(d.ReadUint64())
 		transfer.kind = d.ReadUint8()
@@ -224,6 +223,8 @@ func DecodeTransfer(data []byte) (*Transfer, error) {
 	case transferWhole, transferListing:
 		d.readContent(transfer)
 	case transferRefused:
+	case transferOmitted:
+		return nil, ErrFingerprintsOmitted
 	default:
 		d.reportInvalid("unknown transfer kind")
 	}
