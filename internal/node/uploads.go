@@ -90,7 +90,7 @@ func (l *link) describeServersLocked() uploads.Servers {
 func (r *uploadRecorder) recordAcknowledgement(m *protocol.Acknowledgement) {
 	r.recordReplicas(m)
 	r.update(func(stored *storedStatus) {
-		r.raiseUploadedSequence(stored, m.Through)
+		defer r.raiseUploadedSequence(stored, m.Through) // The ledger must first list what the server has not merged.
 		// A one-shot session retries no refusal, so it may report one that the continuous session has resolved.
 		if r.isDuplicateLocked() && stored.Ledger.Supersedes(r.epoch, m) {
 			return
@@ -114,6 +114,7 @@ func (r *uploadRecorder) raiseUploadedSequence(stored *storedStatus, sequence ui
 // announceUploadedSequence lets the store keep what unacknowledged edits replace. Hubs name no conflicts to each other.
 func (l *link) announceUploadedSequence() {
 	if len(l.settings.Upstreams) > 0 {
+		l.database.SetUnmergedFilter(l.stored.Ledger.MayBeUnmerged)
 		l.database.SetUploadedSequence(l.stored.UploadedSequence)
 	}
 }

@@ -231,7 +231,7 @@ func (m *downloadManager) mergeDownload(ctx context.Context, d *download) error 
 	case d.isRemoved:
 	case result.IsIncomplete:
 		m.fetchMissing(d, &result)
-	case result.Err == nil && isCurrent && !result.NeedsFingerprints:
+	case result.Err == nil && isCurrent:
 		m.finishDocument(d.id)
 	case result.Err == nil:
 		m.requestMergedDocument(d.id, &result)
@@ -245,13 +245,13 @@ func (m *downloadManager) mergeDownload(ctx context.Context, d *download) error 
 	return nil
 }
 
-// requestMergedDocument follows the merge of a state that was outdated, or lacked its fingerprints.
+// requestMergedDocument follows the merge of a state that was outdated.
 func (m *downloadManager) requestMergedDocument(id string, result *store.MergeResult) {
 	m.discardDownload(id)
 	if result.Changed && m.local.Continuous {
 		delete(m.retries.attempts, id)
 	}
-	m.retries.retryNow(id, reasonStaleHaveSet, func(a *attempt) { a.needsFingerprints = a.needsFingerprints || result.NeedsFingerprints })
+	m.retries.retryNow(id, reasonStaleHaveSet, nil)
 }
 
 // senderError is usually transient: the document changed after it was offered.

@@ -201,6 +201,8 @@ func (q *requestQueue) selectRequestItems(ctx context.Context, offers []protocol
 		id := offers[i].ID
 		// A subscriber may still have the state of a removal that it offers.
 		switch isRemovalOfAbsent := offers[i].Digest == 0 && !q.servesSubscriber() && !comparison.Held && !isRequested(id); {
+		case comparison.HasGap && q.mayCloseGaps() && q.checkpoint.deferred[id] == "" && !isRequested(id):
+			q.retries.requestFingerprints(id, nil)
 		case comparison.Equal || isRemovalOfAbsent:
 			q.downloads.clearDeferred(id)
 		case q.checkpoint.delivery.isPending(id) && getRequestedIDs()[id]:
@@ -320,7 +322,12 @@ func (q *requestQueue) requestByID(ctx context.Context, template pendingRequest,
 			haveSet = revtree.AppendStagedHaveSet(nil, haveSet, previous.staged)
 		}
 		if q.retries.needsFingerprints(id) {
-			haveSet = revtree.AppendFingerprintHaveSet(nil, haveSet)
+			if err := q.schedule(ctx, func() (err error) {
+				haveSet, err = q.buildFingerprintRequest(id, haveSet, previous.refusedTransfer)
+				return err
+			}); err != nil {
+				return err
+			}
 		}
 		items[i] = protocol.RequestItem{ID: id, HaveSet: haveSet}
 	}

@@ -76,6 +76,8 @@ type attempt struct {
 	// staged covers the leaves whose bodies have been staged.
 	staged            revtree.VersionVector
 	needsFingerprints bool
+	// refusedTransfer, unless nil, awaits its fingerprints.
+	refusedTransfer []byte
 }
 
 // resumeRound continues the round of an interrupted session. It returns the documents whose downloads can continue.
@@ -228,7 +230,7 @@ func (q *retryQueue) deferDocument(id string) {
 func (q *retryQueue) handleRefusal(id string, err error) {
 	switch previous := q.checkpoint.deferred[id]; {
 	case errors.Is(err, revtree.ErrFingerprintsOmitted):
-		q.retryNow(id, reasonStaleHaveSet, func(a *attempt) { a.needsFingerprints = true })
+		q.requestFingerprints(id, nil)
 	case errors.Is(err, revtree.ErrStaleHaveSet):
 		q.retryNow(id, reasonStaleHaveSet, func(a *attempt) { a.staleHaveSetCount++ })
 	case errors.Is(err, store.ErrForbidden) && q.attempts[id].count == 0 && (previous == "" || previous == reasonIncomplete):
@@ -247,12 +249,6 @@ func (q *retryQueue) needsLeafHaveSet(id string) bool {
 		return q.checkpoint.deferred[id] == reasonStaleHaveSet
 	}
 	return current.staleHaveSetCount > 1 || current.staleHaveSetCount > 0 && q.hasUpstreamPeer()
-}
-
-// needsFingerprints tells that a transfer of id has lacked them, or may have in an earlier session.
-func (q *retryQueue) needsFingerprints(id string) bool {
-	current, hasAttempt := q.attempts[id]
-	return current.needsFingerprints || !hasAttempt && q.checkpoint.deferred[id] == reasonStaleHaveSet && q.requiresFingerprints()
 }
 
 // refuseDocument sets a document aside until the next round of retries.

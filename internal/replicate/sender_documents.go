@@ -150,7 +150,8 @@ func (e *documentEncoder) convertTransfer(request *store.TransferRequest, transf
 	case transfer.Removal != nil && !e.hasChannelFilter():
 		return e.encodeRemoval(request.ID, transfer), nil
 	// A client without a checkpoint offers many states that are merely old.
-	case transfer.Data == nil, e.isClient && !e.local.Peer && revtree.IsSuperseded(request.ID, transfer.Data, request.HaveSet):
+	case transfer.Data == nil, e.isClient && !e.local.Peer && revtree.IsSuperseded(request.ID, transfer.Data, request.HaveSet) &&
+		!e.database.MayBeUnacknowledged(request.ID, transfer.Sequence):
 		return protocol.Document{Kind: protocol.KindAbsent}, nil
 	case len(transfer.Data) > batch.inlineBytes:
 		return protocol.Document{Kind: protocol.KindOversized, Length: uint64(len(transfer.Data))}, nil

@@ -60,8 +60,8 @@ func (s *scenario) getNode(name string) (*revtree.State, revtree.Options) {
 	}
 	return s.states[name], revtree.Options{
 		DocumentID: "order", Writer: s.writers[name], RevsLimit: s.revsLimit,
-		OnPrune:   func(_, fingerprint uint64) { s.fingerprints[prunedRevision{name, fingerprint}] = true },
-		WasPruned: func(id revtree.RevisionID) bool { return s.fingerprints[prunedRevision{name, id.Fingerprint()}] },
+		OnPrune:        func(_, fingerprint uint64) { s.fingerprints[prunedRevision{name, fingerprint}] = true },
+		HasFingerprint: func(_, fingerprint uint64) bool { return s.fingerprints[prunedRevision{name, fingerprint}] },
 	}
 }
 

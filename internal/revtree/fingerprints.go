@@ -168,3 +168,19 @@ func (t *Transfer) hasPrunedLeafOf(s *State) bool {
 	fingerprint := s.Winner().ID.Fingerprint()
 	return t.fingerprints.members[fingerprint] || t.fingerprints.members[ToggleCovered(fingerprint)]
 }
+
+// HasFingerprints reports whether t answers a request for fingerprints.
+func (t *Transfer) HasFingerprints() bool { return t.fingerprints != nil }
+
+// listUnsharedCandidates returns the local leaves that the sender may lack.
+func (m *merger) listUnsharedCandidates() []*branch {
+	if m.difference != nil {
+		return m.difference.unsharedBranches
+	}
+	return m.state.branches
+}
+
+// WasPruned reports whether OnPrune has received id, as an ancestor or as a leaf that a counter has discarded.
+func (o *Options) WasPruned(id RevisionID) bool {
+	return o.HasFingerprint != nil && (o.HasFingerprint(id.generation, id.Fingerprint()) || o.HasFingerprint(id.generation, ToggleCovered(id.Fingerprint())))
+}

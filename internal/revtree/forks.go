@@ -35,13 +35,13 @@ func (p path) findForkGeneration(other path) uint64 {
 }
 
 // findPrunedForkGeneration returns the generation of an ancestor of p below endGeneration that
-// hasFingerprint reports, normally the newest. It returns 0 if there is none above the root of p.
-func (p path) findPrunedForkGeneration(endGeneration uint64, hasFingerprint func(generation, fingerprint uint64) bool) uint64 {
+// wasPruned reports, normally the newest. It returns 0 if there is none above the root of p.
+func (p path) findPrunedForkGeneration(endGeneration uint64, wasPruned func(RevisionID) bool) uint64 {
 	isPruned := func(generation uint64) bool {
-		return hasFingerprint(generation, computeFingerprint(generation, p.getEncodedAncestor(generation)))
+		return wasPruned(newDecodedRevisionID(generation, p.getEncodedAncestor(generation)))
 	}
 	first, end := p.getRootGeneration()+1, min(endGeneration, p.tip.generation)
-	if hasFingerprint == nil || first >= end || !isPruned(first) {
+	if wasPruned == nil || first >= end || !isPruned(first) {
 		return 0
 	}
 	return first + uint64(sort.Search(int(end-first-1), func(index int) bool { return !isPruned(first + 1 + uint64(index)) }))
@@ -72,7 +72,9 @@ func (s *State) pruneToFork(b *branch, options *Options) (isPruned bool) {
 	}
 	forkGeneration := p.findForkGeneration(trunk)
 	if forkGeneration == 0 {
-		forkGeneration = p.findPrunedForkGeneration(trunk.getRootGeneration(), options.HasFingerprint)
+		forkGeneration = p.findPrunedForkGeneration(trunk.getRootGeneration(), func(id RevisionID) bool {
+			return options.HasFingerprint != nil && options.HasFingerprint(id.generation, id.Fingerprint())
+		})
 	}
 	if forkGeneration <= p.getRootGeneration() {
 		return false

@@ -164,7 +164,9 @@ func (m *merger) mergeSenderGaps(gaps, sender *Gaps) {
 		*gaps = *sender
 		return
 	}
-	gaps.closeRoots(func(root OpenRoot) bool { return slices.Contains(reply.matches, root.Fingerprint) && !sender.isOpen(root) })
+	gaps.closeRoots(func(root OpenRoot) bool {
+		return slices.Contains(reply.matches, root.Fingerprint) && !sender.isOpen(root)
+	})
 	if sender.Floor <= gaps.Floor && len(sender.Roots) == 0 {
 		return
 	}

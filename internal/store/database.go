@@ -52,6 +52,8 @@ type Database struct {
 	references    atomic.Pointer[referenceIndex]
 	// firstUnacknowledged follows SetUploadedSequence, and is 0 without an upstream.
 	firstUnacknowledged atomic.Uint64
+	// mayBeUnmerged follows SetUnmergedFilter.
+	mayBeUnmerged atomic.Pointer[func(id string) bool]
 	// localWriteCount belongs to commitLocalChange.
 	localWriteCount atomic.Uint64
 }

@@ -38,7 +38,7 @@ func TestBusyDocumentsDoNotEvictFingerprintsOfAnother(t *testing.T) {
 }
 
 func TestDocumentKeepsItsLatestFingerprints(t *testing.T) {
-	const keptCount, lastGeneration, step = (maxDocumentBlocks - 1) * blockGenerations, 20_000, 500
+	const keptCount, lastGeneration, step = (minDocumentBlocks - 1) * blockGenerations, 20_000, 500
 	f := newFingerprintFixture(t, 1<<30)
 	for generation := uint64(step); generation <= lastGeneration; generation += step {
 		f.apply(newPathEdit(t, "order", "trunk", generation, max(1, generation-step), "crew"))
@@ -48,7 +48,7 @@ func TestDocumentKeepsItsLatestFingerprints(t *testing.T) {
 		}
 	}
 	pageCount, _ := f.measureKeys(layout.KindFingerprints)
-	requireEqual(t, "page count", pageCount, maxDocumentBlocks)
+	requireEqual(t, "page count", pageCount, minDocumentBlocks)
 	for generation, isMissing := range map[uint64]bool{5: true, lastGeneration - keptCount + 2*blockGenerations: false, lastGeneration - 30*300: false} {
 		requireEqual(t, fmt.Sprint("generation ", generation, " is missing"), f.isMissing(newPathEdit(t, "order", "trunk", generation, generation)), isMissing)
 	}

@@ -148,7 +148,7 @@ func TestEvictionKeepsAncestorsOfRecentPages(t *testing.T) {
 	f.apply(newPathEdit(t, "hot", "recent", 70, 1, "crew"))
 	f.options.FingerprintBytes = 8 << 10
 	f.reopen()
-	require.NoError(t, f.db.fingerprints.evictPages())
+	require.NoError(t, f.db.fingerprints.evictDocuments())
 	requireEqual(t, "oldest is missing", f.isMissing(newPathEdit(t, "cold0", "trunk", 5, 5)), true)
 	requireEqual(t, "newest is missing", f.isMissing(newPathEdit(t, "hot", "recent", 5, 5)), false)
 }

@@ -111,11 +111,7 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 		return admitter.admitReceivedLeaves(added, batch.FromUpstream, includesHeldBlobs)
 	})
 	options.LoadContent, options.RepeatsSketch = admitter.loadContent, !batch.FromUpstream
-	// A node with edits of its own pushes its leaves, and the sender then consults the fingerprints itself.
-	options.ToleratesGaps = !t.database.isHub() && (batch.FromUpstream || batch.FromHub || t.database.engine.store.options.Profile == ProfileTablet)
-	options.RequiresFingerprints = batch.RequiresFingerprints && (!options.ToleratesGaps || batch.FromUpstream && c.isPulledOnly())
-	options.DetectsPathGap = t.database.isHub()
-	options.DefersFingerprints = !batch.FromHub && !batch.FromDepot && len(incoming.Transfer) > maxRepeatedTransferBytes
+	options.FingerprintDemand = t.selectFingerprintDemand(c, transfer, batch)
 	// A node that only forwards the document leaves this to its upstream: it would drop its dot with
 	// the state, and add another at the sender's next push.
 	if !h.trustsLeaves() && len(removedVersionVector) == 0 && t.isInSubscription(c, transfer) {
@@ -152,10 +148,7 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 	merged.Changed = merged.Changed || isSalvaged || c.isHidden && batch.FromUpstream
 	admitter.writeMissingMarkers(!batch.FromUpstream && !batch.IsAbsenceUnconfirmed || t.database.isHub())
 	t.noteResult(c, merged)
-	// The sender's fingerprints may be all that is new, and they commit only with a record.
-	c.isRewritten = c.isRewritten || !merged.Changed && c.hasStoredFingerprints() && len(c.getPrunedRevisions()) > 0
-	result.NeedsFingerprints = merged.NeedsFingerprints
-	c.hasNewPathGap = c.hasNewPathGap || merged.HasPathGap && t.database.isHub()
+	t.noteFingerprints(c, transfer, batch, merged)
 	if merged.Changed {
 		c.mergedBy, c.isFromUpstream = h, c.isFromUpstream || batch.FromUpstream || batch.FromHub && h.access.Tier == TierHub
 	}

@@ -41,8 +41,8 @@ type Options struct {
 	Logger *slog.Logger
 	// CacheBytes is the block cache size. Zero selects the profile's default.
 	CacheBytes int64
-	// FingerprintBytes is the per-database budget for fingerprints of pruned revision ids.
-	// Zero selects the profile's default, and a negative value disables fingerprints.
+	// FingerprintBytes is a tablet's per-database budget for fingerprints of pruned revision ids.
+	// Zero selects the default, and a negative value keeps only those of unacknowledged edits. Servers ignore it.
 	FingerprintBytes int64
 	// AlterStamps, if set, may overwrite the delta stamps of a record before it is stored. It injects faults.
 	AlterStamps func(stamps []byte)

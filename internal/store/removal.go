@@ -43,13 +43,7 @@ func (t *transaction) applyRemoval(c *change, removal *Removal, origin uint64, r
 		}
 		return ErrDiscardedUpstream
 	}
-	covers, isComplete := removal.VersionVector.Dominates(c.listRequiredEntries()), removal.IsComplete || removal.Confirmed
-	if covers && isComplete && removal.RequestsFingerprints {
-		if isOffered, err := t.offerFingerprints(c, removal); isOffered || err != nil {
-			result.Changed = isOffered
-			return err
-		}
-	}
+	covers, isComplete := removal.VersionVector.Dominates(c.listRequiredEntries()) && !t.mustUploadFirst(c, removal), removal.IsComplete || removal.Confirmed
 	location := c.getLocation().ApplyRemoval(residency.Removal{
 		CoversState: covers, IsComplete: isComplete, IsDurable: removal.Confirmed && !t.mustRetain(c, removal),
 	})

@@ -61,7 +61,7 @@ func (h *Handle) compareOffer(r *reader, offer Offer, pointer *layout.Header, li
 		return nil
 	}
 	if h.database.matchesOffer(offer, pointer) {
-		*comparison = OfferComparison{Equal: true, Held: true}
+		*comparison = OfferComparison{Equal: true, Held: true, HasGap: pointer.Flags&layout.FlagPathGap != 0}
 		return nil
 	}
 	if !h.read.MeetsHistory(pointer.Channels) {
@@ -294,6 +294,13 @@ func (s *transferSource) buildRemoval(r *reader, request *TransferRequest, point
 				removal.VersionVector = versionVector.InvalidateUnproven(request.ID, claimed)
 			}
 		}
+	}
+	if len(claimed) > 0 && pointer.IsHeld() && !removal.RequestsFingerprints && versionVector.Dominates(claimed) {
+		isMerged, err := r.hasMergedLeaves(request, pointer)
+		if err != nil {
+			return nil, err
+		}
+		removal.RequestsFingerprints = !isMerged
 	}
 	for channel := range pointer.Channels.All() {
 		if s.scope.Contains(channel) {

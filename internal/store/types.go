@@ -196,7 +196,9 @@ type Offer struct {
 // OfferComparison answers an Offer. HaveSet is set if the document is Held and not Equal.
 type OfferComparison struct {
 	Equal, Held bool
-	HaveSet     []byte
+	// HasGap is set with Equal if another server may have fingerprints that this one lacks.
+	HasGap  bool
+	HaveSet []byte
 }
 
 // TransferRequest asks for the state of a document, relative to HaveSet.
@@ -248,7 +250,7 @@ type Removal struct {
 	// IsComplete is set if the sender holds every subscribed channel, so that the document has moved
 	// into none of them. Confirmed implies it.
 	IsComplete bool
-	// RequestsFingerprints asks the receiver to upload its fingerprints before it drops the document.
+	// RequestsFingerprints tells that the sender lacks ids which the receiver may have. The receiver uploads its edits before it drops the document.
 	RequestsFingerprints bool
 	// IsDiscarded tells that VersionVector is a Transfer.Discarded. The fields above then have no meaning.
 	IsDiscarded bool
@@ -275,8 +277,6 @@ type MergeResult struct {
 	Changed, Dropped bool
 	// HasSupersededLeaf is that of revtree.Result.
 	HasSupersededLeaf bool
-	// NeedsFingerprints tells that the state is merged, and must be requested again with its fingerprints.
-	NeedsFingerprints bool
 	// ConflictChannels has the current channels if a client has changed a document that has several leaves or a former channel, and is otherwise nil.
 	ConflictChannels []string
 	// PreviousChannels has the channels that were current before a client's change that left several leaves, and is otherwise nil.
@@ -301,8 +301,9 @@ type MergeBatch struct {
 	FromUpstream bool
 	// LeavesAttachments, with FromUpstream, merges leaves without the content that the database lacks. A hub ignores it.
 	LeavesAttachments bool
-	// RequiresFingerprints is that of revtree.Options.
-	RequiresFingerprints bool
+	// RequiresFingerprints tells that the caller handles revtree.ErrFingerprintsOmitted. MayCloseGaps tells that
+	// the sender is a server, which may have the fingerprints that earlier senders lacked.
+	RequiresFingerprints, MayCloseGaps bool
 	// FromOldDevice and FromOldServer are residency.Link.IsOldDevice and IsOldServer.
 	FromOldDevice, FromOldServer bool
 	// FromDepot and FromHub are residency.Link.IsSenderDepot and IsSenderHub. FromHub counts only with TierHub.

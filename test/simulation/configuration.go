@@ -88,7 +88,7 @@ func generateConfiguration(variant Variant, random *rand.Rand) configuration {
 		HasLargeBodies:   generatePercent(random, 3),
 		HasWatchers:      generatePercent(random, 50),
 		MaximumRevsLimit: pickOne(random, 1, 2, 4, 8, 100),
-		FingerprintBytes: pickOne[int64](random, -1, -1, 2048, ampleFingerprintBytes),
+		FingerprintBytes: pickOne[int64](random, 0, 0, 0, 0, 0, 0, 2048, -1),
 
 		Network: simnet.Options{
 			Seed:           random.Uint64(),

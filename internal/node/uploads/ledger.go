@@ -85,6 +85,13 @@ func (l Ledger) findRecord(epoch uint64) int {
 	return slices.IndexFunc(l, func(r Record) bool { return r.Epoch == epoch })
 }
 
+// MayBeUnmerged reports whether a server's acknowledgement may exclude the document id.
+func (l Ledger) MayBeUnmerged(id string) bool {
+	return slices.ContainsFunc(l, func(r Record) bool {
+		return r.UnmergedCount > len(r.Unmerged) || slices.ContainsFunc(r.Unmerged, func(deferral replicate.Deferral) bool { return deferral.ID == id })
+	})
+}
+
 // Servers describes the link at the time of an event.
 type Servers struct {
 	URLs            []string

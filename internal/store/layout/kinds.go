@@ -16,7 +16,7 @@ const (
 	KindBlob            = 'A' // section, suffix -> see the sections of the blob index
 	KindFingerprints    = 'F' // id, block, page path -> checksum, sequence of the last addition, fingerprints
 	KindAncestryGaps    = 'G' // id -> checksum, the ancestors that neither paths nor fingerprints list, retention marks
-	KindOwnEdits        = 'O' // id -> checksum, sequence of the last local write, its writers' counters; only on a tablet
+	KindOwnWriter       = 'O' // writer id -> nothing, for each with which a tablet has edited
 	KindIndexEntry      = 'Q' // index id, position -> length of the id, channels
 	KindStagedItem      = 'T' // id, namespace, group, name -> time, length of the content under KindStaged
 	KindWide            = 'W' // id, part, suffix -> checksummed value
@@ -60,7 +60,7 @@ var databaseKinds = [256]KindProperties{
 	KindIndexState:      {IsDerived: true},
 	KindLocal:           {},
 	KindMetadata:        {},
-	KindOwnEdits:        {},
+	KindOwnWriter:       {},
 	KindPointer:         {IsDerived: true},
 	KindRefetch:         {},
 	KindRecord:          {IsCounted: true},
