@@ -104,6 +104,8 @@ func (m *merger) refuteCounters() {
 func (m *merger) refuteLocalCounters() {
 	for index := range m.incoming {
 		switch b := &m.incoming[index]; {
+		case b.outcome == outcomeReissued && m.wasPruned(b):
+			b.outcome = outcomeCovered // The paths of a losing tombstone have misled a guard.
 		case b.outcome != outcomeCovered || m.isKnown(b.ID):
 		case b.ID.generation > m.options.LoadGaps().MaxGeneration():
 			b.outcome = outcomeReissued

@@ -137,6 +137,9 @@ func TestServersMatchUnprunedGraphDespiteRepeatedDotsAndEdits(t *testing.T) {
 	runSeeds(t, *historyCount, func(t *testing.T, seed uint64) {
 		f := newFingerprintFleet(t, seed, DemandForGaps)
 		f.repeatsEdits = seed%2 == 0
+		// An empty replica takes a leaf without a path for an imported one, and requests nothing.
+		f.editRandomLeaf(f.replicas[0])
+		f.syncAllPairs(f.pullWithFingerprints)
 		f.runSteps(func(r *replica) { r.options.Writer = f.selectReplica().options.Writer }, f.checkExactLeaves)
 	})
 }

@@ -91,7 +91,7 @@ func (m *merger) run() (Result, error) {
 	if m.isListing {
 		return Result{}, ErrPathsOmitted
 	}
-	if m.senderFingerprints == nil && m.options.FingerprintDemand >= m.minDemand {
+	if !m.isWrite && m.senderFingerprints == nil && m.options.FingerprintDemand >= m.minDemand {
 		return Result{}, ErrFingerprintsOmitted
 	}
 	m.storeSenderFingerprints()

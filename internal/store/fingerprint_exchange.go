@@ -44,9 +44,6 @@ func (t *transaction) noteFingerprints(c *change, transfer *revtree.Transfer, ba
 	gaps := t.loadGaps(c)
 	if c.computePathGapFlag() == 0 {
 		gaps.queriedOrigins = nil
-		if c.previous.Flags&layout.FlagPathGap != 0 && !c.isModified && t.database.isHub() {
-			c.isModified = true // The offer makes each server that has inherited the gap ask again.
-		}
 	} else if batch.MayCloseGaps && !slices.Contains(gaps.queriedOrigins, batch.Origin) {
 		gaps.queriedOrigins = append(gaps.queriedOrigins[max(0, len(gaps.queriedOrigins)+1-maxQueriedOrigins):], batch.Origin)
 	} else if merged.HasPathGap {

@@ -35,7 +35,10 @@ func (d *Database) buildOwnWriterKey(writer revtree.WriterID) []byte {
 // recordOwnWriter precedes the commit of c.
 func (t *transaction) recordOwnWriter(c *change) {
 	if d := t.database; c.hasOwnEdit && d.isTablet() {
-		t.batch.Set(d.buildOwnWriterKey(d.writers.getWriter(c.id)), nil)
+		key := d.buildOwnWriterKey(d.writers.getWriter(c.id))
+		if found, _ := t.reader.containsKey(key); !found { // A failed read only repeats the write.
+			t.batch.Set(key, []byte{1})
+		}
 	}
 }
 

@@ -286,6 +286,8 @@ func (c *change) buildNextHeader(subscription layout.ChannelSet) {
 	c.next.AddLocalFlags(c.computeReassignedFlag() | c.computePathGapFlag() | c.computeRemovalFlags(subscription) | c.computeForwardedFlag(subscription) | c.computeLocalCreationFlag(subscription))
 	// The indexes of a record from a release without the register may disagree with its state.
 	c.isModified = c.isModified || !slices.Equal(c.next.Channels, c.previous.Channels) || (c.next.Flags^c.previous.Flags)&layout.FlagConflicted != 0
+	// The offer of a document whose gap has closed makes each server that has inherited the gap ask again.
+	c.isModified = c.isModified || (c.next.Flags^c.previous.Flags)&layout.FlagPathGap != 0
 }
 
 // encode appends the record of c to buffer.

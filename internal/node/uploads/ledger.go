@@ -85,11 +85,10 @@ func (l Ledger) findRecord(epoch uint64) int {
 	return slices.IndexFunc(l, func(r Record) bool { return r.Epoch == epoch })
 }
 
-// MayBeUnmerged reports whether a server's acknowledgement may exclude the document id.
+// MayBeUnmerged reports whether the newest acknowledgement may exclude the document id.
 func (l Ledger) MayBeUnmerged(id string) bool {
-	return slices.ContainsFunc(l, func(r Record) bool {
-		return r.UnmergedCount > len(r.Unmerged) || slices.ContainsFunc(r.Unmerged, func(deferral replicate.Deferral) bool { return deferral.ID == id })
-	})
+	r := l.GetNewest()
+	return r.UnmergedCount > len(r.Unmerged) || slices.ContainsFunc(r.Unmerged, func(deferral replicate.Deferral) bool { return deferral.ID == id })
 }
 
 // Servers describes the link at the time of an event.

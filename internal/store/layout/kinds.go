@@ -16,7 +16,7 @@ const (
 	KindBlob            = 'A' // section, suffix -> see the sections of the blob index
 	KindFingerprints    = 'F' // id, block, page path -> checksum, sequence of the last addition, fingerprints
 	KindAncestryGaps    = 'G' // id -> checksum, the ancestors that neither paths nor fingerprints list, retention marks
-	KindOwnWriter       = 'O' // writer id -> nothing, for each with which a tablet has edited
+	KindOwnWriter       = 'O' // writer id -> 1, for each with which a tablet has edited
 	KindIndexEntry      = 'Q' // index id, position -> length of the id, channels
 	KindStagedItem      = 'T' // id, namespace, group, name -> time, length of the content under KindStaged
 	KindWide            = 'W' // id, part, suffix -> checksummed value
