@@ -120,7 +120,7 @@ func (a *Authenticator) findSigner(recordID string) (signer *Principal, publicKe
 		if err != nil {
 			return nil, nil, err
 		}
-		if issuer, ok := a.replica.getKey(credential.IssuerKeyID); ok && !issuer.Revoked && !a.replica.isRevoked(name, credential.EnrolledAt) {
+		if issuer, ok := a.replica.getKey(credential.IssuerKeyID); ok && !issuer.Revoked && !a.replica.isRevoked(name, credential.EnrolledAt, credential.KnownRevocations) {
 			return &Principal{Name: name, Role: credential.Role, grants: credential.Grants}, credential.listAttestationKeys(), nil
 		}
 	}

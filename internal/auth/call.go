@@ -11,8 +11,8 @@ import (
 	"github.com/portmere/coppice/internal/remote"
 )
 
-// maxReplyBytes exceeds the largest reply that callServer decodes, which holds a token.
-const maxReplyBytes = 2 * MaxTokenBytes
+// maxReplyBytes bounds the reply that callServer decodes.
+const maxReplyBytes = MaxExchangeBytes
 
 // callServer sends the JSON in body to path on another server, and decodes a 200 response into reply.
 func callServer(ctx context.Context, client *http.Client, method, serverURL, path string, header http.Header, body []byte, reply any) error {

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/portmere/coppice/internal/auth/statement"
+
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/portmere/coppice/internal/store"
@@ -99,7 +101,7 @@ func (a *Authenticator) Issue(request IssueRequest) ([]IssuedCredential, error) 
 		if err != nil {
 			return nil, err
 		}
-		if issued[index], err = signToken(a.signingKeys[0], enrolled, lifetime); err != nil {
+		if issued[index], err = a.signToken(enrolled, lifetime); err != nil {
 			return nil, err
 		}
 	}
@@ -114,29 +116,21 @@ func (a *Authenticator) Issue(request IssueRequest) ([]IssuedCredential, error) 
 type enrolment struct {
 	credential versioned[credentialRecord]
 	revocation versioned[revocationRecord]
-	// enrolledAt is that of the latest credential, or 0. It exceeds that of the record if a restore lost the latest one.
-	enrolledAt int64
 }
 
 func readEnrolment(handle *store.Handle, name string) (enrolment, error) {
 	credential, credentialErr := readRecord[credentialRecord](handle, credentialPrefix+name)
 	revocation, revocationErr := readRecord[revocationRecord](handle, revocationPrefix+name)
-	reissue, reissueErr := readRecord[SignedRevocation](handle, signedRevocationPrefix+reissuePrefix+name)
-	return enrolment{credential, revocation, max(credential.value.EnrolledAt, reissue.value.Before)}, errors.Join(credentialErr, revocationErr, reissueErr)
+	return enrolment{credential, revocation}, errors.Join(credentialErr, revocationErr)
 }
 
 func (e enrolment) isActive() bool {
-	return e.enrolledAt > 0 && e.enrolledAt >= e.revocation.value.EnrolledBefore
+	return e.credential.exists() && !e.revocation.value.covers(e.credential.value.EnrolledAt, e.credential.value.KnownRevocations)
 }
 
-// addRevocation revokes everything enrolled so far and returns the cut-off time.
-// The recorded times take precedence over the clock, so a revocation covers every
-// credential that this hub knows of even if the clocks of the hubs disagree.
-func (a *Authenticator) addRevocation(batch *recordBatch, e enrolment, isFinal bool) int64 {
-	cutoff := max(time.Now().UnixMilli()+1, e.enrolledAt+1, e.revocation.value.EnrolledBefore)
-	addUpdate(batch, e.revocation, revocationRecord{cutoff, isFinal})
-	a.addSignedRevocation(batch, e.revocation.id, cutoff)
-	return cutoff
+// computeCutoff returns a time after every enrolment of the name that this hub knows of, even if the clocks of the hubs disagree.
+func (e enrolment) computeCutoff() int64 {
+	return max(time.Now().UnixMilli(), e.credential.value.EnrolledAt, e.revocation.value.EnrolledBefore) + 1
 }
 
 // addEnrolment records credential, and returns the claims of its tokens.
@@ -148,38 +142,30 @@ func (a *Authenticator) addEnrolment(batch *recordBatch, credential Credential, 
 	if err != nil {
 		return claims{}, err
 	}
-	enrolledAt := max(time.Now().UnixMilli(), previous.revocation.value.EnrolledBefore)
+	stored, revocation := previous.credential.value, previous.revocation.value
+	enrolledAt, validSince := max(time.Now().UnixMilli(), revocation.EnrolledBefore, stored.EnrolledAt+1), max(1, revocation.EnrolledBefore)
+	if replace {
+		// A token is valid without its record, which a restore may have lost or another hub may hold.
+		enrolledAt = previous.computeCutoff()
+		addUpdate(batch, previous.revocation, revocationRecord{EnrolledBefore: enrolledAt, FinalRevocations: revocation.FinalRevocations})
+	}
 	var former []formerGrants
-	validSince := max(1, previous.revocation.value.EnrolledBefore)
 	if previous.isActive() {
 		if !replace {
 			return claims{}, fmt.Errorf("%w: %q already has a credential; replace or revoke it", ErrNameInUse, credential.Name)
 		}
-		stored, finalCutoff := previous.credential.value, a.replica.signedRevocations.getCutoff(finalRevocationPrefix+credential.Name)
-		enrolledAt, validSince = a.addRevocation(batch, previous, false), max(1, stored.ValidSince, finalCutoff)
-		// A replacement that a restore has lost was enrolled at the cut-off time of its revocation.
-		wasOnlyReplaced := previous.enrolledAt == previous.revocation.value.EnrolledBefore && finalCutoff <= stored.EnrolledAt
-		if previous.enrolledAt == stored.EnrolledAt || wasOnlyReplaced && time.Since(time.UnixMilli(previous.enrolledAt)) < FormerGrantLifetime {
-			former = previous.credential.value.listReplacedGrants(credential.Grants, enrolledAt)
-		}
-	} else if replace {
-		// A token is valid without its record, which a restore may have lost or another hub may hold.
-		addUpdate(batch, previous.revocation, revocationRecord{EnrolledBefore: enrolledAt})
-		a.addSignedRevocation(batch, previous.revocation.id, enrolledAt)
+		validSince, former = max(1, stored.ValidSince), stored.listReplacedGrants(credential.Grants, enrolledAt)
 	}
-	if previous.enrolledAt > 0 && !previous.isActive() {
-		a.addSignedRevocation(batch, finalRevocationPrefix+credential.Name, validSince)
-	}
-	if previous.enrolledAt > 0 {
-		a.addSignedRevocation(batch, reissuePrefix+credential.Name, enrolledAt)
-	}
+	knownRevocations := statement.Version{}.Join(revocation.FinalRevocations)
 	addUpdate(batch, previous.credential, credentialRecord{
 		Role: credential.Role, Grants: credential.Grants, EnrolledAt: enrolledAt,
 		IssuerKeyID: a.signingKeys[0].id, FormerGrants: former, ValidSince: validSince, IsReplacement: replace,
+		KnownRevocations: knownRevocations,
 	})
 	return claims{
 		RegisteredClaims: jwt.RegisteredClaims{Subject: credential.Name},
 		Role:             credential.Role, Grants: tokenGrants{listed: credential.Grants}, EnrolledAt: enrolledAt, FormerGrants: former,
+		KnownRevocations: knownRevocations,
 	}, nil
 }
 
@@ -199,11 +185,13 @@ func (a *Authenticator) Revoke(name string, force bool) error {
 	if err != nil {
 		return err
 	}
-	if previous.enrolledAt == 0 && !force {
+	if !previous.credential.exists() && !force {
 		return fmt.Errorf("credential %q: %w; if another hub issued it recently, force the revocation", name, ErrNotFound)
 	}
 	var batch recordBatch
-	a.addRevocation(&batch, previous, true)
+	addUpdate(&batch, previous.revocation, revocationRecord{
+		EnrolledBefore: previous.computeCutoff(), IsFinal: true, FinalRevocations: previous.revocation.value.FinalRevocations.Advance(a.replica.getWriterID()),
+	})
 	if err := a.replica.commit(&batch); err != nil {
 		return err
 	}
@@ -216,8 +204,6 @@ type CredentialInfo struct {
 	Credential
 	EnrolledAt time.Time `json:"enrolled_at"`
 	Revoked    bool      `json:"revoked"`
-	// IsRecordLost tells that a restore lost the grants. The token holds them, and stays valid.
-	IsRecordLost bool `json:"record_lost,omitzero"`
 	// IsKeyRevoked tells, for the credential of the only hub, that the key of its unused token was revoked.
 	IsKeyRevoked bool `json:"key_revoked,omitzero"`
 }
@@ -229,17 +215,13 @@ func (a *Authenticator) ListCredentials() ([]CredentialInfo, error) {
 	}
 	credentials := []CredentialInfo{}
 	err := listRecords(a.replica.handle.Load(), credentialPrefix, func(name string, stored credentialRecord) {
-		enrolledAt := max(stored.EnrolledAt, a.replica.signedRevocations.getCutoff(reissuePrefix+name))
 		info := CredentialInfo{
-			Credential: Credential{Name: name, Role: stored.Role}, EnrolledAt: time.UnixMilli(enrolledAt).UTC(),
-			Revoked: a.replica.isRevoked(name, enrolledAt), IsRecordLost: enrolledAt > stored.EnrolledAt,
+			Credential: Credential{Name: name, Role: stored.Role, Grants: stored.Grants}, EnrolledAt: time.UnixMilli(stored.EnrolledAt).UTC(),
+			Revoked: a.replica.isRevoked(name, stored.EnrolledAt, stored.KnownRevocations),
 		}
-		if name == a.options.NodeName && stored.Role == RoleHub && !a.replica.hasOtherIssuer(name) {
+		if name == a.options.NodeName && stored.Role == RoleHub && *a.ownToken.Load() == "" {
 			key, _ := a.replica.getKey(stored.IssuerKeyID)
 			info.IsKeyRevoked = key.Revoked
-		}
-		if !info.IsRecordLost {
-			info.Grants = stored.Grants
 		}
 		credentials = append(credentials, info)
 	})

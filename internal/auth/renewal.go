@@ -35,7 +35,7 @@ func (a *Authenticator) Renew(ctx context.Context, principal *Principal) (Issued
 	if err := errors.Join(a.checkClaims(current), a.prepareSigningKeys()); err != nil {
 		return IssuedCredential{}, err
 	}
-	return signToken(a.signingKeys[0], *current, current.getLifetime())
+	return a.signToken(*current, current.getLifetime())
 }
 
 // RenewOwnToken is Renew for the token with which this hub connects to its peers, which may have expired. It must not be a client's.

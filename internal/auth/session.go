@@ -113,7 +113,7 @@ func (a *Authenticator) computeSessionMAC(payload string) string {
 }
 
 func (a *Authenticator) computePasswordTag(user *account) [8]byte {
-	digest := a.computeDigest("password tag", string(user.record.PasswordHash))
+	digest := a.computeDigest("password tag", string(user.record.getPasswordID()))
 	return [8]byte(digest[:])
 }
 

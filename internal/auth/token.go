@@ -3,10 +3,13 @@ package auth
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
 	"time"
+
+	"github.com/portmere/coppice/internal/auth/statement"
 
 	"github.com/golang-jwt/jwt/v5"
 )
@@ -39,6 +42,8 @@ type claims struct {
 	// EnrolledAt, in Unix milliseconds, identifies the credential. Renewal keeps
 	// it, so a token renewed by a hub that has not yet received a revocation is still revoked.
 	EnrolledAt int64 `json:"enrolled_at_ms"`
+	// KnownRevocations is that of the credential's record. A final revocation that it lacks revokes the token, whatever the clocks read.
+	KnownRevocations statement.Version `json:"known_revocations,omitzero"`
 	// FormerGrants repeats those of the credential's record, for a hub that has lost it.
 	FormerGrants []formerGrants `json:"former_grants,omitempty"`
 	// AttestationSeed is the private attestation key in a token that d3e9d77 issued. Renewal removes it.
@@ -46,24 +51,29 @@ type claims struct {
 
 	keyID string
 	token string
+	// presentedKey is the statement in the header, if this server lacked the signing key.
+	presentedKey *statement.Statement
 }
 
 func isToken(text string) bool { return strings.HasPrefix(text, tokenPrefix) }
 
-// signToken returns a token with the claims of credential that is valid from now for lifetime.
-func signToken(key signingKey, credential claims, lifetime time.Duration) (IssuedCredential, error) {
-	now := getCurrentSecond()
+// signToken returns a token with the claims of credential that is valid from now for lifetime. It requires writeMutex.
+func (a *Authenticator) signToken(credential claims, lifetime time.Duration) (IssuedCredential, error) {
+	key, now := a.signingKeys[0], getCurrentSecond()
 	expiresAt := now.Add(lifetime).Truncate(time.Second)
 	credential.IssuedAt, credential.ExpiresAt = jwt.NewNumericDate(now), jwt.NewNumericDate(expiresAt)
 	credential.AttestationSeed, credential.FormerGrants = nil, limitFormerGrants(credential.FormerGrants)
 	token := jwt.NewWithClaims(jwt.SigningMethodEdDSA, &credential)
 	token.Header["kid"] = key.id
+	if statements := a.replica.getStatements(keyPrefix + key.id); len(statements) > 0 {
+		token.Header[keyStatementHeader] = json.RawMessage(statements[0].Encode())
+	}
 	signed, err := token.SignedString(key.privateKey)
 	if err != nil {
 		return IssuedCredential{}, fmt.Errorf("sign the token of %q: %w", credential.Subject, err)
 	}
 	if len(signed) > MaxTokenBytes && credential.Grants.digest == "" {
-		return signToken(key, credential.withGrantsDigest(), lifetime)
+		return a.signToken(credential.withGrantsDigest(), lifetime)
 	}
 	return IssuedCredential{Name: credential.Subject, Token: signed, ExpiresAt: expiresAt}, nil
 }
@@ -100,7 +110,10 @@ func (a *Authenticator) verifySignature(token string) (*claims, error) {
 	_, err := jwt.ParseWithClaims(token, parsed, func(unverified *jwt.Token) (any, error) {
 		parsed.keyID, _ = unverified.Header["kid"].(string)
 		key, ok := a.replica.getKey(parsed.keyID)
-		if !ok || len(key.PublicKey) != ed25519.PublicKeySize {
+		if !ok {
+			parsed.presentedKey, key.PublicKey = a.replica.verifyPresentedKey(parsed.keyID, unverified.Header[keyStatementHeader])
+		}
+		if len(key.PublicKey) != ed25519.PublicKeySize {
 			return nil, errKeyUnknown
 		}
 		return ed25519.PublicKey(key.PublicKey), nil
@@ -124,12 +137,12 @@ func (a *Authenticator) checkClaims(token *claims) error {
 	key, ok := a.replica.getKey(token.keyID)
 	now := time.Now()
 	switch {
-	case !ok:
-		return errKeyUnknown
 	case key.Revoked:
-		return fmt.Errorf("%w: signing key %s %s%s", ErrUnauthorized, token.keyID, revokedReason, a.describeRevokedKeys(token))
-	case a.replica.isRevoked(token.Subject, token.EnrolledAt):
-		return fmt.Errorf("%w: credential %q %s%s", ErrUnauthorized, token.Subject, revokedReason, a.describeRevokedKeys(token))
+		return fmt.Errorf("%w: signing key %s %s", ErrUnauthorized, token.keyID, revokedReason)
+	case !ok && (key.isUnreadable || token.presentedKey == nil || a.replica.listTrustedIdentities()[token.presentedKey.SignerID] == nil):
+		return errKeyUnknown
+	case a.replica.isRevoked(token.Subject, token.EnrolledAt, token.KnownRevocations):
+		return fmt.Errorf("%w: credential %q %s", ErrUnauthorized, token.Subject, revokedReason)
 	case !now.Before(token.ExpiresAt.Time), !key.RetiredAt.IsZero() && now.Sub(key.RetiredAt) > MaxLifetime:
 		return fmt.Errorf("%w: it was valid until %s, and the server's clock reads %s",
 			ErrExpired, token.ExpiresAt.UTC().Format(time.RFC3339), now.UTC().Format(time.RFC3339))

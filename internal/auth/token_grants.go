@@ -5,9 +5,11 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"fmt"
-	"strings"
 	"sync/atomic"
+
+	"github.com/golang-jwt/jwt/v5"
 )
 
 const (
@@ -73,7 +75,8 @@ func (a *Authenticator) newTokenPrincipal(token *claims) (*Principal, error) {
 	if err := a.checkClaims(token); err != nil {
 		return nil, err
 	}
-	grants, isFound, err := a.findGrants(token.Subject, token.Grants.digest)
+	stored, err := a.readCredential(token.Subject)
+	grants, isFound := stored.findByDigest(token.Grants.digest)
 	switch {
 	case err != nil:
 		return nil, err
@@ -86,9 +89,22 @@ func (a *Authenticator) newTokenPrincipal(token *claims) (*Principal, error) {
 	return principal, nil
 }
 
+// A grantlessDepotError is errGrantsUnknown for the otherwise valid token of a depot.
+type grantlessDepotError struct{ principal *Principal }
+
+func (grantlessDepotError) Error() string { return errGrantsUnknown.Error() }
+func (grantlessDepotError) Unwrap() error { return errGrantsUnknown }
+
+// FindGrantlessDepot returns a principal without grants if err refuses a depot only because its grants are
+// unknown, or else nil. That depot may still exchange DatabaseName, and so return them.
+func FindGrantlessDepot(err error) *Principal {
+	refusal, _ := errors.AsType[grantlessDepotError](err)
+	return refusal.principal
+}
+
 // encodeForCookie returns the token without its signature and attestation key, and with the digest of long grants if this server has their record.
 func (a *Authenticator) encodeForCookie(token *claims) string {
-	header, _, _ := strings.Cut(token.token, ".")
+	header, _ := json.Marshal(map[string]string{"alg": jwt.SigningMethodEdDSA.Alg(), "kid": token.keyID})
 	encoded := *token
 	if len(token.token) > maxCookieTokenBytes {
 		short := token.withGrantsDigest()
@@ -98,5 +114,5 @@ func (a *Authenticator) encodeForCookie(token *claims) string {
 	}
 	encoded.AttestationSeed, encoded.FormerGrants = nil, nil
 	payload, _ := json.Marshal(encoded) // token was decoded from JSON.
-	return fmt.Sprintf("%s.%s.", header, base64.RawURLEncoding.EncodeToString(payload))
+	return fmt.Sprintf("%s.%s.", base64.RawURLEncoding.EncodeToString(header), base64.RawURLEncoding.EncodeToString(payload))
 }

@@ -12,10 +12,10 @@ import (
 // record that it accompanies, so only a removal or a final revocation decides without one; any other gives store.ErrAccessUndecided.
 func (a *Authenticator) IsWithdrawnAfter(database string, access store.Access, receivedAt time.Time) (bool, error) {
 	name, milliseconds := access.Name, receivedAt.UnixMilli()
-	if a.replica.signedRevocations.getCutoff(userPrefix+name) >= milliseconds {
+	if a.replica.getUserWithdrawal(name) >= milliseconds {
 		return a.hasUserLostAccess(database, access, milliseconds)
 	}
-	if !a.replica.isRevoked(name, milliseconds-1) {
+	if !a.replica.isRevoked(name, milliseconds-1, nil) {
 		return false, nil
 	}
 	a.hasUndecidedAccess.Store(true)
@@ -23,14 +23,14 @@ func (a *Authenticator) IsWithdrawnAfter(database string, access store.Access, r
 	stored, revocation := enrolled.credential.value, enrolled.revocation.value
 	if err != nil {
 		return false, err
-	} else if a.replica.isRevoked(name, stored.EnrolledAt) && (!revocation.IsFinal || revocation.EnrolledBefore <= stored.EnrolledAt) {
+	} else if a.replica.isRevoked(name, stored.EnrolledAt, stored.KnownRevocations) && (!revocation.IsFinal || revocation.EnrolledBefore <= stored.EnrolledAt) {
 		return false, store.ErrAccessUndecided
 	}
 	isReplaced := slices.ContainsFunc(stored.FormerGrants, func(f formerGrants) bool { return f.ReplacedAt >= milliseconds })
 	if stored.ValidSince != 0 {
 		isReplaced = stored.ValidSince < milliseconds
 	}
-	return !isReplaced || a.replica.isRevoked(name, stored.EnrolledAt), nil
+	return !isReplaced || a.replica.isRevoked(name, stored.EnrolledAt, stored.KnownRevocations), nil
 }
 
 // hasUserLostAccess is false after a change of the password alone, which like a token's replacement keeps what was uploaded.
@@ -52,7 +52,7 @@ func (a *Authenticator) hasUserLostAccess(database string, access store.Access, 
 	} else if !a.replica.isUserActive(access.Name, user) {
 		return false, store.ErrAccessUndecided
 	}
-	required := userRecord{PasswordHash: user.PasswordHash, Grants: Grants{database: grant}}
+	required := userRecord{PasswordHash: user.getPasswordID(), Grants: Grants{database: grant}}
 	return !user.keepsAccessOf(required), nil
 }
 

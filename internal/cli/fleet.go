@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/internal/config"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -106,7 +107,7 @@ func initializeFleet(path, database string, nodes []listedNode, request auth.Iss
 	}
 	request.Credentials = listCredentials(nodes)
 	issuerName := nodes[issuerIndex].Name
-	issued, err := issueOffline(filepath.Join(path, issuerName, nodeDataDirectory), issuerName, request)
+	issued, err := issueOffline(filepath.Join(path, issuerName), issuerName, request)
 	if err != nil {
 		return err
 	}
@@ -114,13 +115,14 @@ func initializeFleet(path, database string, nodes []listedNode, request auth.Iss
 }
 
 // issueOffline issues the first credentials in the data directory of a hub that has not yet run.
-func issueOffline(dataDirectory, hubName string, request auth.IssueRequest) (issued []auth.IssuedCredential, err error) {
+func issueOffline(hubDirectory, hubName string, request auth.IssueRequest) (issued []auth.IssuedCredential, err error) {
+	dataDirectory, settings := filepath.Join(hubDirectory, nodeDataDirectory), config.Config{Path: filepath.Join(hubDirectory, nodeConfigFile)}
 	hubStore, err := store.Open(store.Options{Directory: dataDirectory})
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, hubStore.Close()) }()
-	authenticator, err := auth.New(auth.Options{Store: hubStore, NodeName: hubName, Directory: dataDirectory})
+	authenticator, err := auth.New(auth.Options{Store: hubStore, NodeName: hubName, Directory: dataDirectory, IdentityPath: settings.GetIdentityPath()})
 	if err != nil {
 		return nil, err
 	}

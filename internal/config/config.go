@@ -22,6 +22,9 @@ type Config struct {
 	ObjectStorage ObjectStorage `toml:"object_storage,omitempty"`
 	Log           Log           `toml:"log"`
 	Links         []Link        `toml:"link,omitempty"`
+
+	// Path is the file that the settings were read from, or "".
+	Path string `toml:"-"`
 }
 
 // Admin is the built-in administrator account.

@@ -27,8 +27,8 @@ func listAuthRoutes() []Route {
 	add(remove, "/_session", PermissionPublic, bind((*sessionHandler).deleteSession))
 	add(post, auth.RenewalPath, PermissionAuthenticated, bind((*credentialHandler).renewToken))
 	add(post, auth.AttestationKeyPath, PermissionAuthenticated, bind((*credentialHandler).registerAttestationKey))
-	add(get, auth.SignedRevocationsPath, PermissionAuthenticated, bind((*credentialHandler).getSignedRevocationDigest))
-	add(post, auth.SignedRevocationsPath, PermissionAuthenticated, bind((*credentialHandler).postSignedRevocations))
+	add(post, auth.StatementsPath, PermissionPublic, bind((*credentialHandler).exchangeStatements))
+	add(post, auth.PasswordCheckPath, PermissionAuthenticated, bind((*credentialHandler).checkPassword))
 	add(get, "/_credentials", PermissionAdmin, bind((*credentialHandler).listCredentials))
 	add(post, "/_credentials", PermissionAdmin, bind((*credentialHandler).issueCredentials))
 	add(remove, "/_credentials/{id}", PermissionAdmin, bind((*credentialHandler).revokeCredential))
@@ -47,7 +47,7 @@ func (e *exchange) authorize(route *Route) error {
 	principal, err := e.authenticateIfCurrent(func() (*auth.Principal, error) { return authenticator.Authenticate(e.request) })
 	if err != nil {
 		// As in CouchDB, a wrong Authorization header is an error even where none is needed.
-		isIgnored := route.Pattern == "/_up" || e.request.Header.Get("Authorization") == "" || !isRejectedCredential(err)
+		isIgnored := route.Pattern == "/_up" || route.Pattern == auth.StatementsPath || e.request.Header.Get("Authorization") == "" || !isRejectedCredential(err)
 		if route.Permission == PermissionPublic && isIgnored {
 			return nil
 		}
@@ -93,7 +93,7 @@ func (e *exchange) translateAuthError(err error) error {
 		return newError(http.StatusConflict, "conflict", "%v", err)
 	case errors.Is(err, auth.ErrNotHub):
 		return newError(http.StatusBadRequest, "not_a_hub", "%v", err)
-	case errors.Is(err, auth.ErrRenewalUnavailable):
+	case errors.Is(err, auth.ErrRenewalUnavailable), errors.Is(err, auth.ErrPasswordCheckUnavailable):
 		return newError(http.StatusServiceUnavailable, "service_unavailable", "%v", err)
 	}
 	return err

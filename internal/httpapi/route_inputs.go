@@ -106,7 +106,8 @@ var routeInputs = map[string]routeInput{
 	"POST /_credentials":        bodyInput,
 	"DELETE /_credentials/{id}": {parameters: parameterTypes{"force": newEnumType("true", "false")}},
 	"POST /_attestation_key":    bodyInput,
-	"POST /_withdrawals":        bodyInput,
+	"POST /_password_check":     bodyInput,
+	"POST /_statements":         bodyInput,
 	"PUT /_users/{id}":          bodyInput,
 
 	"DELETE /{db}/_refused/{id}":  {parameters: parameterTypes{"digest": textType}},

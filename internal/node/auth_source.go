@@ -2,7 +2,6 @@ package node
 
 import (
 	"cmp"
-	"fmt"
 	"reflect"
 	"slices"
 	"time"
@@ -50,25 +49,24 @@ func (n *Node) AuthStatus() *AuthStatus {
 	return status
 }
 
-// CheckSigningKey fails if a peer has revoked this hub's signing key. The revocation cannot arrive while that peer refuses the hub's own token.
-func (n *Node) CheckSigningKey() error {
-	if authenticator := n.authenticator.Load(); authenticator != nil && authenticator.NamesCurrentKeyAsRevoked(n.GetVerdict(authDatabase).Reason) {
-		return fmt.Errorf("%w: a peer has revoked this hub's signing key; issue this hub a new token on that peer, and install it first", ErrNotReady)
+// GetOwnToken returns the OwnToken of auth.Options.
+func (n *Node) GetOwnToken() string {
+	if l := n.getLink(authDatabase); l != nil {
+		return l.settings.Token
 	}
-	return nil
+	return ""
 }
 
 // SetAuthenticator lets the node sign and verify attestations, exchange revocations, and end the
 // sessions of credentials that it can no longer judge.
 func (n *Node) SetAuthenticator(authenticator *auth.Authenticator) {
-	authenticator.SetPeerCheck(n.checkPeerDelivery)
+	authenticator.ObservePasswordChanges(n.requestPasswordExchanges)
 	n.authenticator.Store(authenticator)
 	n.store.SetWithdrawalCheck(authenticator.IsWithdrawnAfter)
 	// The authenticator may have created authDatabase.
 	if err := n.refreshAuthLink(); err != nil {
 		n.logger.Error("cannot follow the system database", "database", authDatabase, "error", err)
 	}
-	n.supersedeLostUsers()
 	n.CheckDepotReports()
 	n.requestPeerTokenRenewals()
 }
@@ -103,7 +101,6 @@ func (n *Node) updateAuthLink() error {
 			n.deleteLink(authDatabase)
 			// If this fails, a later link refuses credentials until its first delivery.
 			_ = l.database.PutMetadata(store.MetadataEntry{Key: blockKey})
-			n.supersedeLostUsers()
 		}
 		return n.startUnlinkedGate(authDatabase)
 	}
@@ -117,6 +114,9 @@ func (n *Node) updateAuthLink() error {
 	if settings.Database != string(previous) {
 		n.logger.Info("revocations come from the servers of this database's link", "database", settings.Database)
 		_ = database.PutMetadataLazily(store.MetadataEntry{Key: authSourceKey, Value: []byte(settings.Database)})
+	}
+	if authenticator := n.authenticator.Load(); authenticator != nil {
+		authenticator.SetOwnToken(settings.Token)
 	}
 	settings.tokenOwner, settings.Database, settings.Channels = settings.Database, authDatabase, nil
 	if current := n.getLink(authDatabase); current != nil && reflect.DeepEqual(current.settings, settings) {

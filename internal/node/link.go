@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -53,12 +54,11 @@ type link struct {
 	subscriptionVersion atomic.Uint64
 	startTime           time.Time
 	gate                *gate
-	// signedRevocationTargets is nil except for a depot's authDatabase. It holds the URL of a hub that has answered.
-	signedRevocationTargets chan string
+	// exchanges has an element for each server of authDatabase, by URL.
+	exchanges map[string]*statementExchange
 	// connections tells runRenewals that a server has answered, and disconnections tells runEditWakeups that a session has failed.
 	connections, disconnections chan struct{}
 	registration                keyRegistration
-	tokenFallback               atomic.Pointer[tokenFallback]
 	attachments                 attachmentManager
 	relay                       refusalRelay
 
@@ -81,8 +81,6 @@ type serverGroup struct {
 	continuous *serverGroup
 	// wakeups reaches the continuous client. Its channels are nil in the copy.
 	wakeups replicate.Wakeups
-	// hasDeliveredRecords tells that a session has pulled all of authDatabase since the link started.
-	hasDeliveredRecords atomic.Bool
 
 	connected bool
 	server    string
@@ -121,7 +119,6 @@ func (n *Node) startLink(database *store.Database, settings Link) error {
 	l := &link{node: n, database: database, settings: settings, syncMutex: make(chan struct{}, 1), flushMutex: make(chan struct{}, 1), startTime: time.Now()}
 	l.connections, l.disconnections, l.peerSessions = make(chan struct{}, 1), make(chan struct{}, 1), map[uint64][]*peerSession{}
 	if settings.Database == authDatabase && n.options.Role == RoleDepot {
-		l.signedRevocationTargets = make(chan string, 1)
 		// The first upstream that works may itself be cut off from a revocation that another has.
 		for _, upstream := range settings.Upstreams {
 			l.groups = append(l.groups, newServerGroup([]string{upstream}, false))
@@ -131,6 +128,12 @@ func (n *Node) startLink(database *store.Database, settings Link) error {
 	}
 	for _, peer := range settings.Peers {
 		l.groups = append(l.groups, newServerGroup([]string{peer}, true))
+	}
+	if settings.Database == authDatabase {
+		l.exchanges = map[string]*statementExchange{}
+		for _, serverURL := range slices.Concat(settings.Upstreams, settings.Peers) {
+			l.exchanges[serverURL] = &statementExchange{requests: make(chan struct{}, 1)}
+		}
 	}
 	l.attachments.initialize(l)
 	l.lifetime, l.stop = context.WithCancelCause(n.supervisor.Lifetime())
@@ -159,8 +162,8 @@ func (n *Node) startLink(database *store.Database, settings Link) error {
 
 func (l *link) startSessions() {
 	l.attachments.start()
-	if l.signedRevocationTargets != nil {
-		l.sessions.Go(l.runSignedRevocationReturns)
+	for _, serverURL := range slices.Sorted(maps.Keys(l.exchanges)) {
+		l.sessions.Go(func() { l.runExchanges(serverURL) })
 	}
 	if !l.isManual() {
 		for source, group := range l.groups {
@@ -304,7 +307,7 @@ func (l *link) listServers(urls []string) (servers []replicate.Server) {
 		servers = append(servers, replicate.Server{
 			Name: remote.RedactURL(serverURL),
 			Connect: func(ctx context.Context) (transport.Connection, error) {
-				connection, err := l.connectWithAnyToken(ctx, serverURL)
+				connection, err := l.node.connect(ctx, serverURL, l.settings.Database, l.getToken())
 				return connection.ObserveUpgrade(func(_ net.Conn, err error) error { return explainNotFound(err, serverURL) }), err
 			},
 		})

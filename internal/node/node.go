@@ -70,8 +70,6 @@ type Options struct {
 	Transport *http.Transport
 	// SaveToken keeps the renewed token of a database's link outside the store.
 	SaveToken func(database, token string) error
-	// EarlierTokens are tried if a server lacks the key of a link's token of the same credential.
-	EarlierTokens []string
 	// AttestationKeyPath, if not empty, keeps the registered attestation key outside the store.
 	AttestationKeyPath string
 	// AttestationKeys replaces the authenticator and the links' credentials for attestations.

@@ -31,19 +31,8 @@ func (l *link) getTokenOwner() *link {
 	return l
 }
 
-// getToken returns getLatestToken, unless a server has accepted only an earlier one.
+// getToken returns the latest token of the link's credential.
 func (l *link) getToken() string {
-	latest := l.getLatestToken()
-	if owner := l.getTokenOwner(); owner != nil {
-		if fallback := owner.tokenFallback.Load(); fallback != nil && fallback.rejected == latest {
-			return fallback.accepted
-		}
-	}
-	return latest
-}
-
-// getLatestToken returns the latest token of the link's credential.
-func (l *link) getLatestToken() string {
 	if owner := l.getTokenOwner(); owner != nil && l.settings.Token != "" {
 		if stored, err := owner.database.GetMetadata(renewedTokenKey); err == nil && stored != nil && auth.IsRenewalOf(string(stored), l.settings.Token) {
 			return string(stored)
@@ -96,7 +85,7 @@ func (l *link) renewTokenIfDue(ctx context.Context) {
 		}
 	}
 	if err == nil {
-		err = l.database.PutMetadata(store.MetadataEntry{Key: renewedTokenKey, Value: []byte(renewed)}, l.encodeEarlierTokens(token))
+		err = l.database.PutMetadata(store.MetadataEntry{Key: renewedTokenKey, Value: []byte(renewed)})
 	}
 	if err == nil {
 		l.node.logger.Info("renewed the token", "database", l.settings.Database)
@@ -130,7 +119,7 @@ func (n *Node) requestPeerTokenRenewals() {
 // saveToken runs after every check for a renewal, so it repeats an attempt that failed or crashed.
 func (l *link) saveToken() {
 	save := l.node.options.SaveToken
-	if token := l.getLatestToken(); save != nil && token != l.settings.Token {
+	if token := l.getToken(); save != nil && token != l.settings.Token {
 		if err := save(l.settings.Database, token); err != nil {
 			l.node.logger.Warn("the renewed token is only in the data directory, and is lost with it", "database", l.settings.Database, "error", err)
 		}

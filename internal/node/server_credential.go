@@ -21,15 +21,6 @@ func (n *Node) DescribeCredential() string {
 	return ""
 }
 
-// isUnrevokedPeer tells whether the source is a peer for authDatabase whose last name is not known to be revoked.
-func (o *sessionObserver) isUnrevokedPeer() bool {
-	if !o.isPeer || o.link.settings.Database != authDatabase {
-		return false
-	}
-	name, err := o.link.database.GetMetadata(peerNamePrefix + remote.RedactURL(o.urls[0]))
-	return err != nil || name == nil || auth.CheckNotRevoked(o.link.database, string(name)) == nil
-}
-
 // checkPeerCredential fails if the server is a revoked peer, or a revoked source of credentials. It reads
 // authDatabase only if that has changed.
 func (o *sessionObserver) checkPeerCredential() error {

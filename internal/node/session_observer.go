@@ -68,6 +68,9 @@ func (l *link) observeSessions(client *replicate.Client, group *serverGroup, url
 			connection, err := server.Connect(ctx)
 			return connection.ObserveUpgrade(func(conn net.Conn, err error) error {
 				o.session.serverURL, o.session.conn = urls[index], conn
+				if remote.GetStatusCode(err) != 0 {
+					l.requestExchange(urls[index], false)
+				}
 				return err
 			}), err
 		}
@@ -101,7 +104,6 @@ func (l *link) observeSessions(client *replicate.Client, group *serverGroup, url
 	client.OnFailure = func(err error) {
 		onFailure(err)
 		l.gate.reportEvent(o.describeFailure(err))
-		l.requestReturnAfterRefusal(urls[0], err) // Each group of a depot's authDatabase has one server.
 	}
 	client.OnRoundEnd = func(isPartial bool) {
 		l.gate.reportEvent(readiness.RoundEnded{Source: o.source, IsPartial: isPartial, IsExhausted: o.isExhausted()})
@@ -122,6 +124,7 @@ func (o *sessionObserver) observeHello(peer *protocol.Hello) error {
 	o.session.unrecoveredHashes = peer.UnrecoveredHashes
 	delivery.IsHub, o.session.hasHello = peer.Role == string(RoleHub), true
 	if err := o.checkPeerCredential(); err != nil {
+		l.requestExchange(o.session.serverURL, false)
 		return err
 	}
 	if err := o.checkSubscription(peer); err != nil {
@@ -132,8 +135,8 @@ func (o *sessionObserver) observeHello(peer *protocol.Hello) error {
 			return err
 		}
 	}
-	if l.signedRevocationTargets != nil && peer.Role == string(RoleHub) {
-		l.requestSignedRevocationReturn(o.session.serverURL)
+	if peer.Role == string(RoleHub) {
+		l.requestExchange(o.session.serverURL, true)
 	}
 	l.node.recordWitness(l.database, peer.Name, peer)
 	_ = l.database.NoteContact() // A node on a full disk must sync.
@@ -178,6 +181,7 @@ func (n *Node) reportDiskRollback(ctx context.Context) error {
 func (o *sessionObserver) observeProgress(progress replicate.Progress) {
 	l, session, pull := o.link, &o.session, &progress.Pull
 	if o.checkPeerCredential() != nil {
+		l.requestExchange(session.serverURL, false)
 		_ = session.conn.Close() // The next Hello reports the cause.
 		return
 	}
@@ -206,10 +210,6 @@ func (o *sessionObserver) observeProgress(progress replicate.Progress) {
 	session.hasDelivered, session.delivery.Unapplied = true, unapplied
 	if err := l.completeBackfill(); err != nil {
 		l.node.logger.Warn("cannot store the end of the backfill", "database", l.settings.Database, "error", err)
-	}
-	if l.settings.Database == authDatabase && unapplied == "" {
-		l.groups[o.source].hasDeliveredRecords.Store(true)
-		l.node.supersedeLostUsers()
 	}
 	delivery := session.delivery
 	// Like a shared delivery, one that precedes the copy ends no recovery, and the gate pulls again.
@@ -242,9 +242,6 @@ func (o *sessionObserver) describeFailure(err error) readiness.Failed {
 		failure.Reason = "a peer lacks the key of this node's credential"
 	case isResponse && (response.Kind == "unauthorized" || response.Kind == "forbidden"):
 		failure.Cause, failure.Reason = readiness.CauseDenied, fmt.Sprintf("a server rejects this node's credential: %.400s", response.Reason)
-		if errors.Is(auth.ClassifyRejection(err), auth.ErrRevoked) && o.isUnrevokedPeer() {
-			failure.Cause = readiness.CauseRevoked
-		}
 	case isResponse && response.Kind == "service_unavailable":
 		failure.Cause, failure.Reason = readiness.CauseUnavailable, "a server cannot authenticate this node yet"
 	case o.isPeer && replicate.IsSelfSync(err):

@@ -10,6 +10,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/node/readiness"
 	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/protocol"
@@ -180,19 +181,17 @@ func (l *link) reportBeforeUpload(serverURL string, hello *protocol.Hello) error
 		if sendReport != nil {
 			err = sendReport(ctx)
 		}
-		return errors.Join(err, n.returnRevocations(ctx, serverURL))
+		return errors.Join(err, n.returnRevocations(ctx, serverURL, hello.Name))
 	})
 }
 
 // returnRevocations ignores a refusal, which no later attempt would change.
-func (n *Node) returnRevocations(ctx context.Context, hubURL string) error {
+func (n *Node) returnRevocations(ctx context.Context, hubURL, hubName string) error {
 	l, authenticator := n.getLink(authDatabase), n.authenticator.Load()
-	if l == nil || authenticator == nil || !slices.Contains(l.settings.Upstreams, hubURL) {
+	if l == nil || authenticator == nil || !slices.Contains(l.settings.Upstreams, hubURL) || auth.CheckNotRevoked(l.database, hubName) != nil {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, signedRevocationTimeout)
-	defer cancel()
-	if err := l.returnWithAnyToken(ctx, authenticator, hubURL); !replicate.IsRefusal(err) {
+	if err := l.exchangeStatements(ctx, hubURL, auth.ScopeAll); !replicate.IsRefusal(err) {
 		return err
 	}
 	return nil

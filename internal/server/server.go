@@ -100,7 +100,8 @@ func Run(ctx context.Context, settings config.Config, version string, logOutput 
 		authenticator, err = auth.New(auth.Options{
 			Store: n.Store(), Role: auth.Role(n.Role()), NodeName: n.Name(), Directory: settings.Data,
 			AdminUser: settings.Admin.User, AdminPassword: password, TrustProxy: settings.TLS.ProxyTerminated,
-			ForwardRenewal: n.ForwardRenewal, Logger: logger,
+			IdentityPath: settings.GetIdentityPath(), OwnToken: n.GetOwnToken(),
+			ForwardRenewal: n.ForwardRenewal, ForwardPasswordCheck: n.ForwardPasswordCheck, Logger: logger,
 		})
 		return err
 	})
@@ -171,7 +172,6 @@ func BuildNodeOptions(settings config.Config, clientConfig *tls.Config, logger *
 		if err != nil {
 			return options, err
 		}
-		options.EarlierTokens = append(options.EarlierTokens, readEarlierTokens(link)...)
 		if len(link.Upstreams)+len(link.Peers) > 0 {
 			options.Links = append(options.Links, node.Link{
 				Database: link.Database, Upstreams: link.Upstreams, Peers: link.Peers, Channels: link.Channels, Token: token, Manual: link.Manual,

@@ -13,9 +13,6 @@ import (
 // belongs to the operator, who may be replacing it.
 const renewedTokenSuffix = ".renewed"
 
-// earlierTokenSuffix names a file that holds the last renewal with another signing key than the latest.
-const earlierTokenSuffix = ".earlier"
-
 // attestationKeySuffix names a file beside the first token file. A credential takes no second key.
 const attestationKeySuffix = ".key"
 
@@ -40,19 +37,6 @@ func readLatestToken(link config.Link) (string, error) {
 	return token, nil
 }
 
-// readEarlierTokens returns the readable tokens that readLatestToken may have passed over, newest first.
-func readEarlierTokens(link config.Link) (tokens []string) {
-	if !usesTokenFile(link) {
-		return nil
-	}
-	for _, suffix := range []string{earlierTokenSuffix, ""} {
-		if token, err := config.ReadSecretFile("link.token_file", link.TokenFile+suffix); err == nil {
-			tokens = append(tokens, token)
-		}
-	}
-	return tokens
-}
-
 func saveRenewedToken(links []config.Link, database, token string) error {
 	for _, link := range links {
 		if link.Database != database || !usesTokenFile(link) {
@@ -61,11 +45,6 @@ func saveRenewedToken(links []config.Link, database, token string) error {
 		saved, err := readLatestToken(link)
 		if err != nil || !auth.IsRenewalOf(token, saved) {
 			return err
-		}
-		if auth.IsAlternativeOf(saved, token) {
-			if err := privatefile.Write(link.TokenFile+earlierTokenSuffix, []byte(saved+"\n")); err != nil {
-				return err
-			}
 		}
 		return privatefile.Write(link.TokenFile+renewedTokenSuffix, []byte(token+"\n"))
 	}

@@ -32,7 +32,7 @@ func runAuthentication(base *fleet, random *rand.Rand) time.Duration {
 	defer f.stopServers()
 	steps := []func(*authServer){
 		f.issueToken, f.issueToken, f.revokeToken, f.revokeToken, f.renewToken, f.backUpServer, f.isolateServer,
-		(*authServer).losePower, f.loseDisk, f.loseDisk, f.loseHubDisks,
+		(*authServer).losePower, f.loseDisk, f.loseDisk, f.loseHubDisks, f.rotateKey,
 	}
 	for range min(c.StepCount, 60) {
 		for _, s := range f.servers {
@@ -135,7 +135,6 @@ func (f *authFleet) revokeToken(s *authServer) {
 	d := f.devices[index]
 	if status, _ := s.sendRequest("", http.MethodDelete, "/_credentials/"+d.name+"?force=true", ""); status == http.StatusOK {
 		d.isRevoked, s.refused[d] = true, true
-		d.signerToken = f.requestToken(s, d.name+"-signer", auth.RoleTablet, auth.DefaultLifetime).Token
 		f.recordStep(s, "revoked token", d.name)
 	}
 }
@@ -183,7 +182,12 @@ func (f *authFleet) loseDisk(s *authServer) {
 	}
 	s.replaceDisk(backup)
 	f.countEvent("lost disk")
-	f.forgetLostRevocations()
+	for _, d := range f.devices {
+		d.isEstablished = d.isEstablished && f.hasWitnessOf(d)
+		for _, server := range f.servers {
+			server.mustRefuse[d] = server.mustRefuse[d] && d.isEstablished
+		}
+	}
 }
 
 // loseHubDisks leaves survivor, which is down meanwhile, as the only server that is sure to be current.
@@ -193,5 +197,11 @@ func (f *authFleet) loseHubDisks(survivor *authServer) {
 		if hub != survivor {
 			f.loseDisk(hub)
 		}
+	}
+}
+
+func (f *authFleet) rotateKey(s *authServer) {
+	if status, _ := s.sendRequest("", http.MethodPost, "/_keys", ""); status == http.StatusCreated {
+		f.recordStep(s, "rotated key", s.name)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"math/rand/v2"
 	"net"
@@ -28,9 +29,6 @@ const adminPassword = "admin-password"
 
 // authServer is a hub or a depot behind the real HTTP API. Only the goroutine of the steps changes it.
 type authServer struct {
-	// earlierTokens is node.Options.EarlierTokens.
-	earlierTokens []string
-
 	fleet *authFleet
 	name  string
 	role  node.Role
@@ -87,7 +85,6 @@ func (s *authServer) startProcess() {
 	}
 	options := node.Options{
 		Name: cmp.Or(s.nodeName, s.name), Role: s.role, Tuning: f.configuration.Tuning, Store: s.buildStoreOptions(p.disk.FS()),
-		EarlierTokens: s.earlierTokens,
 		Transport: &http.Transport{DisableKeepAlives: true, DialTLSContext: func(dialContext context.Context, _, address string) (net.Conn, error) {
 			dialContext, cancel := notify.BindContext(dialContext, ctx)
 			defer cancel(nil)
@@ -103,7 +100,9 @@ func (s *authServer) startProcess() {
 	f.requireNoError(err)
 	_, err = p.node.EnsureDatabase(databaseName, 0)
 	f.requireNoError(err)
+	identitySeed := sha256.Sum256([]byte(s.name)) // It stands for the file beside the configuration.
 	p.authenticator, err = auth.New(auth.Options{
+		IdentitySeed: identitySeed[:], OwnToken: p.node.GetOwnToken(), ForwardPasswordCheck: p.node.ForwardPasswordCheck,
 		Store: p.node.Store(), Role: auth.Role(s.role), NodeName: s.name, AdminUser: "admin", AdminPassword: adminPassword,
 		ForwardRenewal: p.node.ForwardRenewal, Random: newLockedReader(rand.New(rand.NewPCG(s.keySeed, 0))),
 	})

@@ -42,7 +42,7 @@ func (s *authServer) requireReply(t *testing.T, token, request string, expectedS
 func TestDepotThatItsHubRejectsRefusesCredentials(t *testing.T) {
 	runAuthScenario(t, 1, func(t *testing.T, f *authFleet, depot *authServer) {
 		hub := f.hubs[0]
-		hub.requireReply(t, f.fleetToken, "GET /_withdrawals", http.StatusForbidden, "Only depots")
+		hub.requireReply(t, f.fleetToken, "POST /_password_check", http.StatusForbidden, "Only depots")
 		depot.requireReply(t, "", "GET /metrics", http.StatusOK, "coppice_auth_lag_seconds 0\n")
 		hub.requireReply(t, "", "DELETE /_credentials/depot0", http.StatusOK, "")
 		time.Sleep(quietTime)

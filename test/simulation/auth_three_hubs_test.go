@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/auth"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -60,7 +59,6 @@ func TestRevokedHubDoesNotStopTheOtherTwo(t *testing.T) {
 }
 
 func TestBlockOfARevokedKeySurvivesARestart(t *testing.T) {
-	knownbug.ExpectFailure(t, 311, "on hub1: 200")
 	runAuthScenario(t, 3, func(t *testing.T, f *authFleet, depot *authServer) {
 		depot.losePower()
 		credential, _ := auth.ParseServerCredential(auth.FormatServerCredential(f.fleetToken))
@@ -77,7 +75,6 @@ func TestBlockOfARevokedKeySurvivesARestart(t *testing.T) {
 }
 
 func TestRevokingAStoppedHubEndsItsBlock(t *testing.T) {
-	knownbug.ExpectFailure(t, 311, "cannot receive revocations")
 	runAuthScenario(t, 3, func(t *testing.T, f *authFleet, depot *authServer) {
 		depot.losePower()
 		f.revokeWhileUnlinked(func() {

@@ -52,8 +52,6 @@ const (
 	CauseUnavailable Cause = "unavailable"
 	// CauseDenied is a server that rejects this node's credential.
 	CauseDenied Cause = "denied"
-	// CauseRevoked is CauseDenied by a trusted peer, which holds a revocation of that credential or its key.
-	CauseRevoked Cause = "revoked"
 	// CauseSelf is a peer that is this node.
 	CauseSelf Cause = "self"
 	// CauseUnapplied is a failure of this node to store what the server offered.

@@ -1,7 +1,6 @@
 package readiness
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -21,8 +20,8 @@ const (
 	// depotTimeout is more than twice the longest delay between a depot's attempts to connect.
 	depotTimeout = 10 * time.Second
 
-	// newHubRecordCount is the number of signing keys that a hub publishes at its first start.
-	newHubRecordCount = 2
+	// newHubRecordCount counts what the second hub publishes at its first start: two signing keys and two pins.
+	newHubRecordCount = 4
 
 	minPullDelay = 20 * time.Millisecond
 	maxPullDelay = 2 * time.Second
@@ -270,7 +269,7 @@ func (e Delivered) apply(m *Machine) {
 	default:
 		s.coverages[e.Server] = *e.Coverage
 	}
-	m.setBlock(cmp.Or(e.Unapplied, m.describeRevocations()))
+	m.setBlock(e.Unapplied)
 }
 
 func (e Failed) apply(m *Machine) {
@@ -286,17 +285,7 @@ func (e Failed) apply(m *Machine) {
 	case CauseUnavailable:
 		s.round.sawUnready, s.round.sawUnavailable = true, true
 	case CauseDenied:
-		wasRevoked := s.revocationReason != ""
-		s.round.denialReason, s.revocationReason = e.Reason, ""
-		if wasRevoked && m.hasSource(func(other *source) bool { return other.isFollowing && other.unapplied == "" }) {
-			m.setBlock(m.describeRevocations())
-		}
-	case CauseRevoked:
-		s.round.denialReason, s.revocationReason = e.Reason, e.Reason
-		// The peer may refuse the delivering source too.
-		if m.isFollowing() {
-			m.setBlock(m.describeRevocations())
-		}
+		s.round.denialReason = e.Reason
 	case CauseSelf:
 		s.isSelf = true
 	case CauseUnapplied:
@@ -311,7 +300,7 @@ func (e RoundEnded) apply(m *Machine) {
 	if ended.denialReason != "" && !e.IsPartial && !m.isFollowing() {
 		// A node may lack the grant on the credentials. If it never received one, none can be revoked.
 		if !m.isEmpty || m.phase == phaseRecovering || m.phase == phaseAwaitingDepots {
-			m.setBlock(cmp.Or(m.describeRevocations(), ended.denialReason))
+			m.setBlock(ended.denialReason)
 		} else if !m.config.HoldsCredentials && !m.hasCaughtUp {
 			m.beginRecovery(StoreRecovery{})
 		}
