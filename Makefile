@@ -2,7 +2,7 @@ GO ?= go
 TEST_FLAGS ?=
 SEED_COUNT ?= 2000
 FUZZ_TIME ?= 20000x
-RELEASES ?= 0.1.0 0.2.0 0.3.0
+RELEASES ?= 0.1.0 0.2.0 0.3.0 0.4.0
 
 .PHONY: build test simulate interop test-mobile test-upgrade test-blackbox test-disk-use fuzz lint release clean
 
@@ -33,7 +33,7 @@ interop:
 test-mobile:
 	$(GO) test -tags mobile -count=1 ./test/e2e -run '^TestJava'
 
-# Syncs with each of RELEASES, built from the git history, and upgrades a fleet from it.
+# Upgrades a fleet from each of RELEASES, built from the git history.
 test-upgrade:
 	@set -e; for release in $(RELEASES); do \
 		echo "upgrade from $$release"; \

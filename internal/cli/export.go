@@ -10,14 +10,12 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
-	"strings"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/spf13/cobra"
 
 	"github.com/portmere/coppice/internal/client"
-	"github.com/portmere/coppice/internal/remote"
 )
 
 func newExportCommand(g *globalOptions) *cobra.Command {
@@ -155,12 +153,8 @@ func (e *exporter) readLeaves(ctx context.Context, ids []string, includesData bo
 		entries[index].ID = id
 	}
 	request, _ := json.Marshal(map[string]any{"docs": entries}) // They were decoded from JSON.
-	path := fmt.Sprintf("%s?revs=true&attachments=%t", client.JoinPath(e.database, "_bulk_get"), includesData)
-	err := e.copyDocuments(ctx, http.MethodPost, path+"&routing=true", request, "ok", visit)
-	if remote.GetStatusCode(err) == http.StatusBadRequest && strings.Contains(err.Error(), "Unknown parameter `routing`") { // a server of 0.2.0
-		return e.copyDocuments(ctx, http.MethodPost, path, request, "ok", visit)
-	}
-	return err
+	path := fmt.Sprintf("%s?revs=true&routing=true&attachments=%t", client.JoinPath(e.database, "_bulk_get"), includesData)
+	return e.copyDocuments(ctx, http.MethodPost, path, request, "ok", visit)
 }
 
 // copyDocuments streams a response and calls visit with each value of the member documentName.

@@ -63,9 +63,7 @@ func TestPromisesUnderFaults(t *testing.T) {
 		history.CountAcknowledgedWrites, history.CountRefusedStaleWrites, history.CountConflictReads,
 		history.CountPrunedReads, history.CountAttachments, history.CountDrops,
 	}
-	if !record.HasServerThatRoutesByLeaves() {
-		requiredCounts = append(requiredCounts, history.CountFormerHolderReads, history.CountHeldReassignments)
-	}
+	requiredCounts = append(requiredCounts, history.CountFormerHolderReads, history.CountHeldReassignments)
 	for _, name := range requiredCounts {
 		if report.Counts[name] == 0 {
 			t.Errorf("the run had no %s", name)

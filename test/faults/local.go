@@ -78,7 +78,7 @@ func (f *injector) startFleet(ctx context.Context) error {
 	for index, n := range f.nodes {
 		n.Config = configs[index]
 		if slices.Contains(f.options.PreviousNodes, n.Name) {
-			n.Binary, target.Nodes[index].RoutesByLeaves = f.options.PreviousBinary, index < serverCount
+			n.Binary = f.options.PreviousBinary
 		}
 		for _, urls := range [][]string{n.Config.Links[0].Upstreams, n.Config.Links[0].Peers} {
 			for urlIndex, url := range urls {

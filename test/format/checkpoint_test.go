@@ -56,9 +56,10 @@ func syncInProcess(t *testing.T, fixtureDirectory string, keepsCheckpoints bool)
 	if !keepsCheckpoints {
 		require.NoError(t, replicate.DeleteSubscriptionCheckpoints(tabletDatabase))
 	}
+	pullCount, pushCount := countPendingChanges(fixtureDirectory)
 	result, err := tablet.Sync(t.Context(), database, nil)
-	if err != nil || !result.CaughtUp || result.Pull.Changed != 2 || result.Push.Changed != 1 {
-		t.Errorf("sync = %+v, %v; expected to catch up with 2 documents pulled and 1 pushed", result, err)
+	if err != nil || !result.CaughtUp || result.Pull.Changed != pullCount || result.Push.Changed != pushCount {
+		t.Errorf("sync = %+v, %v; expected to catch up with %d documents pulled and %d pushed", result, err, pullCount, pushCount)
 	}
 	return result
 }

@@ -116,10 +116,6 @@ func checkWholeContent(t *testing.T, fixtureDirectory string) {
 		if err != nil || len(report.Problems) > 0 || report.BlobCount == 0 {
 			t.Fatalf("check of %s = %+v, %v; expected attachments and no problem", n.Name, report, err)
 		}
-		content, err := os.ReadFile(filepath.Join(fixtureDirectory, n.Name+".json"))
-		require.NoError(t, err)
-		var responseByPath map[string]any
-		require.NoError(t, json.Unmarshal(content, &responseByPath))
 		require.NoError(t, n.Start(t.Context()))
 		var status struct {
 			Damage *store.Damage `json:"damage"`
@@ -127,28 +123,39 @@ func checkWholeContent(t *testing.T, fixtureDirectory string) {
 		if err := n.Client().DoJSON(t.Context(), http.MethodGet, "/_status", nil, &status); err != nil || status.Damage != nil {
 			t.Errorf("damage of %s = %v, %v; expected none", n.Name, status.Damage, err)
 		}
-		for path, expected := range responseByPath {
-			if actual := sendRequest(t, n, http.MethodGet, path, nil); !containsValue(actual, expected) {
-				t.Errorf("GET %s on %s = %v, expected %v", path, n.Name, actual, expected)
-			}
+		checkResponses(t, n, filepath.Join(fixtureDirectory, n.Name+".json"))
+	}
+}
+
+// checkResponses compares n with the file that saveResponses has written.
+func checkResponses(t *testing.T, n *cluster.Node, filePath string) {
+	t.Helper()
+	content, err := os.ReadFile(filePath)
+	require.NoError(t, err)
+	var responseByPath map[string]any
+	require.NoError(t, json.Unmarshal(content, &responseByPath))
+	for path, expected := range responseByPath {
+		if actual := sendRequest(t, n, http.MethodGet, path, nil); !containsValue(actual, expected) {
+			t.Errorf("GET %s on %s = %v, expected %v", path, n.Name, actual, expected)
 		}
 	}
 }
 
 // resumeSync starts a copy of the fixture and runs the sync that was pending when it was written.
-func resumeSync(t *testing.T, hub, tablet *cluster.Node) {
+func resumeSync(t *testing.T, fixtureDirectory string, hub, tablet *cluster.Node) {
 	t.Helper()
 	linkTablet(tablet, hub)
 	require.NoError(t, hub.Start(t.Context()))
 	require.NoError(t, tablet.Start(t.Context()))
-	if result := syncTablet(t, tablet); !result.CaughtUp || result.Pull.Changed != 2 {
-		t.Errorf("sync = %+v, expected to catch up with 2 documents pulled", result)
+	pullCount, _ := countPendingChanges(fixtureDirectory)
+	if result := syncTablet(t, tablet); !result.CaughtUp || result.Pull.Changed != pullCount {
+		t.Errorf("sync = %+v, expected to catch up with %d documents pulled", result, pullCount)
 	}
 }
 
 func checkResumedSync(t *testing.T, fixtureDirectory string) {
 	hub, tablet := copyFixture(t, fixtureDirectory)
-	resumeSync(t, hub, tablet)
+	resumeSync(t, fixtureDirectory, hub, tablet)
 	for id, expectedCount := range map[string]int{"pruned": 1, "edited-offline": 2, "conflicted": 2, "wide": wideLeafCount} {
 		hubLeaves, err := hub.Client().GetLeaves(t.Context(), database, id)
 		require.NoError(t, err)
@@ -163,7 +170,7 @@ func checkResumedSync(t *testing.T, fixtureDirectory string) {
 // The reassignment has no register in the fixtures of releases up to 0.2.0.
 func checkStoredReassignmentHolds(t *testing.T, fixtureDirectory string) {
 	hub, tablet := copyFixture(t, fixtureDirectory)
-	resumeSync(t, hub, tablet)
+	resumeSync(t, fixtureDirectory, hub, tablet)
 	sendRequest(t, tablet, http.MethodPut, "/reassigned", map[string]any{"channels": []string{channel}})
 	syncTablet(t, tablet)
 	syncTablet(t, tablet)
@@ -174,4 +181,13 @@ func checkStoredReassignmentHolds(t *testing.T, fixtureDirectory string) {
 	if err := tablet.Client().DoJSON(t.Context(), http.MethodGet, "/"+database+"/reassigned", nil, new(any)); err == nil {
 		t.Error("the tablet reads the document that it has created again, expected a removal")
 	}
+}
+
+// countPendingChanges returns the number of documents that the first sync of a fixture changes in each direction.
+// A fixture with backups has the edits of writeUnsentEdits, whose move returns as a removal.
+func countPendingChanges(fixtureDirectory string) (pullCount, pushCount int64) {
+	if _, err := os.Stat(filepath.Join(fixtureDirectory, "hub.backup")); err == nil {
+		return 3, 1 + unsentDocumentCount
+	}
+	return 2, 1
 }

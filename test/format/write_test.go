@@ -7,12 +7,15 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/go-json-experiment/json"
 
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/cluster"
+	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/test/clustertest"
 	"github.com/portmere/coppice/test/require"
 )
@@ -25,6 +28,8 @@ const (
 	unchangedCount = 250
 	// In disk formats 1 and 2, the last readings follow the training of a codebook.
 	readingCount = 450
+	// unsentDocumentCount is the number of documents that writeUnsentEdits changes.
+	unsentDocumentCount = 5
 )
 
 type object = map[string]any
@@ -46,11 +51,67 @@ func TestWriteFixture(t *testing.T) {
 	writeHistory(t, hub, tablet)
 
 	paths := []string{"/_revs_limit", "/_local/settings", "/_conflicts", "/_all_docs?include_docs=true&startkey=%22unchanged-%22&endkey=%22unchanged-~%22"}
-	for _, id := range []string{"pruned", "edited-offline", "conflicted", "wide", "deleted", "photo", "reading-000", "reading-449"} {
+	for _, id := range []string{"pruned", "edited-offline", "conflicted", "wide", "deleted", "photo", "reading-000", "reading-449", "returned", "delete-conflict", "resolved", "unsent-deletion", "unsent-photo", "unsent-resolution"} {
 		paths = append(paths, "/"+id+"?open_revs=all&revs=true&attachments=true", "/_tree/"+id)
 	}
-	saveNode(t, tablet, append(paths, "/_link", "/_changes?removals=true"))
-	saveNode(t, hub, append(paths, "/reassigned?revs=true", "/_changes?style=all_docs"))
+	var hubPaths []string
+	for _, id := range []string{"reassigned", "moved-beside-edit", "moved-by-tablet", "unsent-move"} {
+		hubPaths = append(hubPaths, "/"+id+"?open_revs=all&revs=true", "/_tree/"+id)
+	}
+	saveNode(t, tablet, append(paths, "/unsent-creation", "/_link", "/_changes?removals=true"))
+	saveNode(t, hub, slices.Concat(paths, hubPaths, []string{"/_changes?style=all_docs"}))
+
+	resumeSync(t, *outputDirectory, hub, tablet)
+	syncTablet(t, tablet)
+	// A tree has local sequences and writer ids, which differ between runs.
+	isTreePath := func(path string) bool { return strings.HasPrefix(path, "/_tree/") }
+	saveResponses(t, tablet, "tablet-synced.json", slices.DeleteFunc(slices.Concat(paths, []string{"/_all_docs", "/unsent-creation"}), isTreePath))
+	saveResponses(t, hub, "hub-synced.json", slices.DeleteFunc(slices.Concat(paths, hubPaths, []string{"/_all_docs", "/unsent-creation"}), isTreePath))
+}
+
+// editDocument replaces the winner of id on n, if there is one, with body in channelName.
+func editDocument(t *testing.T, n *cluster.Node, id, channelName string, body object) {
+	var winner object
+	if err := n.Client().DoJSON(t.Context(), http.MethodGet, "/"+database+"/"+id, nil, &winner); remote.GetStatusCode(err) != http.StatusNotFound {
+		require.NoError(t, err)
+		body["_rev"] = winner["_rev"]
+	}
+	body["channels"], body["author"] = []string{channelName}, n.Name
+	sendRequest(t, n, http.MethodPut, "/"+id, body)
+}
+
+// resolveConflict extends the winner of id, and discards the other leaves.
+func resolveConflict(t *testing.T, n *cluster.Node, id string) {
+	winner := sendRequest(t, n, http.MethodGet, "/"+id+"?conflicts=true", nil).(object)
+	sendRequest(t, n, http.MethodPost, "/_resolve/"+id, object{"keep": winner["_rev"], "leaves": append(winner["_conflicts"].([]any), winner["_rev"])})
+}
+
+// writeRoutingHistory syncs moves, a delete conflict and a resolution, and the documents for writeUnsentEdits.
+func writeRoutingHistory(t *testing.T, hub, tablet *cluster.Node) {
+	for _, id := range []string{"moved-beside-edit", "moved-by-tablet", "returned", "delete-conflict", "resolved", "unsent-move", "unsent-deletion", "unsent-photo", "unsent-resolution"} {
+		editDocument(t, hub, id, channel, object{})
+	}
+	syncTablet(t, tablet)
+	editDocument(t, hub, "moved-beside-edit", "crew-2", object{})
+	editDocument(t, hub, "returned", "crew-2", object{})
+	editDocument(t, hub, "delete-conflict", channel, object{"_deleted": true})
+	editDocument(t, hub, "resolved", channel, object{})
+	editDocument(t, hub, "unsent-resolution", channel, object{})
+	editDocument(t, tablet, "moved-by-tablet", "crew-2", object{})
+	for _, id := range []string{"moved-beside-edit", "delete-conflict", "resolved", "unsent-resolution"} {
+		editDocument(t, tablet, id, channel, object{})
+	}
+	syncTablet(t, tablet)
+	editDocument(t, hub, "returned", channel, object{})
+	resolveConflict(t, hub, "resolved")
+}
+
+func writeUnsentEdits(t *testing.T, tablet *cluster.Node) {
+	editDocument(t, tablet, "unsent-creation", channel, object{})
+	editDocument(t, tablet, "unsent-move", "crew-2", object{})
+	editDocument(t, tablet, "unsent-deletion", channel, object{"_deleted": true})
+	editDocument(t, tablet, "unsent-photo", channel, object{"_attachments": object{"seal.txt": object{"content_type": "text/plain", "data": []byte("seal intact\n")}}})
+	resolveConflict(t, tablet, "unsent-resolution")
 }
 
 func writeHistory(t *testing.T, hub, tablet *cluster.Node) {
@@ -60,6 +121,7 @@ func writeHistory(t *testing.T, hub, tablet *cluster.Node) {
 		require.NoError(t, err)
 		return revision
 	}
+	writeRoutingHistory(t, hub, tablet)
 	random := rand.New(rand.NewPCG(1, 0))
 	for index := range readingCount {
 		sendRequest(t, hub, http.MethodPut, fmt.Sprintf("/reading-%03d", index), object{"channels": []string{channel}, "values": random.Perm(40)})
@@ -108,18 +170,24 @@ func writeHistory(t *testing.T, hub, tablet *cluster.Node) {
 	extendDocument(hub, "pruned", revisionByID["pruned"], 4*revsLimit)
 	extendDocument(hub, "edited-offline", revisionByID["edited-offline"], 4*revsLimit)
 	extendDocument(tablet, "edited-offline", revisionByID["edited-offline"], 2)
+	writeUnsentEdits(t, tablet)
 }
 
-// saveNode records the responses to paths, stops n and copies its data directory.
-func saveNode(t *testing.T, n *cluster.Node, paths []string) {
+func saveResponses(t *testing.T, n *cluster.Node, fileName string, paths []string) {
 	responseByPath := object{}
 	for _, path := range paths {
 		responseByPath[path] = sendRequest(t, n, http.MethodGet, path, nil)
 	}
 	content, err := json.Marshal(responseByPath, json.Deterministic(true))
 	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(*outputDirectory, fileName), append(content, '\n'), 0o644))
+}
+
+// saveNode records the responses to paths, takes a backup, stops n and copies its data directory.
+func saveNode(t *testing.T, n *cluster.Node, paths []string) {
+	saveResponses(t, n, n.Name+".json", paths)
 	destination := filepath.Join(*outputDirectory, n.Name)
-	require.NoError(t, os.WriteFile(destination+".json", append(content, '\n'), 0o644))
+	runCommand(t, n, "backup", destination+".backup")
 	require.NoError(t, n.Stop(t.Context()))
 	require.NoError(t, os.CopyFS(destination, os.DirFS(n.Config.Data)))
 	for _, name := range []string{auth.SecretsFileName, auth.SecretsMarkerName} {

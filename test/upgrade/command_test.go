@@ -11,7 +11,6 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/cluster"
-	"github.com/portmere/coppice/internal/version"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -27,13 +26,7 @@ func TestResolveOnTheReleaseLosesNoAttachment(t *testing.T) {
 	f.sendRequest(hub, http.MethodPost, "/"+database+"/_bulk_docs", []byte(`{"new_edits":false,"docs":[
 		{"_id":"order","_rev":"1-a","_attachments":{"plan":{"data":"aGk="}}},
 		{"_id":"order","_rev":"1-b","_attachments":{"plan":{"data":"aGk="},"site":{"data":"aG8="}}}]}`), nil)
-	output, err := runCommand(currentBinary, hub, "resolve", database, "order", "--keep", "1-a", "--discard-all")
-	if *releaseVersion == version.First {
-		if err == nil || !strings.Contains(output, `"site"`) {
-			t.Fatalf("resolve = %v, %q, expected a refusal that names the attachment", err, output)
-		}
-		_, err = runCommand(currentBinary, hub, "resolve", database, "order", "--keep", "1-b", "--discard-all")
-	}
+	_, err := runCommand(currentBinary, hub, "resolve", database, "order", "--keep", "1-a", "--discard-all")
 	require.NoError(t, err)
 	f.sendRequest(hub, http.MethodGet, "/"+database+"/order/site", nil, nil)
 }

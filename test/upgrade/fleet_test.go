@@ -43,8 +43,20 @@ type fleet struct {
 	expected map[string]*expectedDocument
 }
 
-// startFleet starts a fleet of the release, with the certificates and tokens of its `fleet init`.
+// startFleet is startReleaseFleet for a test that mixes versions.
 func startFleet(t *testing.T) *fleet {
+	skipUnlessReleaseSyncs(t)
+	return startReleaseFleet(t)
+}
+
+func skipUnlessReleaseSyncs(t *testing.T) {
+	if *releaseVersion != syncingVersion {
+		t.Skip("the current code does not sync with", *releaseVersion)
+	}
+}
+
+// startReleaseFleet starts a fleet of the release, with the certificates and tokens of its `fleet init`.
+func startReleaseFleet(t *testing.T) *fleet {
 	f, c := &fleet{t: t, expected: map[string]*expectedDocument{}}, clustertest.New(t)
 	directory := filepath.Join(t.TempDir(), "fleet")
 	command := exec.Command(releaseBinary, "fleet", "init", directory, "--database", database, "--list", "-")

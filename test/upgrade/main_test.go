@@ -16,10 +16,13 @@ import (
 	"github.com/portmere/coppice/internal/cluster"
 )
 
-// releaseCommits maps each version with which the current code must sync to its commit.
-var releaseCommits = map[string]string{"0.1.0": "d3e9d77", "0.2.0": "0583429", "0.3.0": "24e8fe3"}
+// releaseCommits maps each version from which a node can be upgraded to its commit.
+var releaseCommits = map[string]string{"0.1.0": "d3e9d77", "0.2.0": "0583429", "0.3.0": "24e8fe3", "0.4.0": "7d896ef"}
 
-var releaseVersion = flag.String("release", "0.3.0", "the version to run beside the current code")
+// syncingVersion is the only release with which the current code syncs.
+const syncingVersion = "0.4.0"
+
+var releaseVersion = flag.String("release", syncingVersion, "the version to run beside the current code")
 
 var releaseBinary, currentBinary string
 

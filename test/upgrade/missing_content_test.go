@@ -21,7 +21,6 @@ import (
 
 // The hubs forget a photo that only nodes of the release have, and then store an on-demand tablet's edit that keeps it.
 func TestReleaseSuppliesMissingContent(t *testing.T) {
-	skipUnlessLatestRelease(t)
 	t.Parallel()
 	f := startFleet(t)
 	hubs, depot, tablet := f.nodes[:2], f.getNode("depot-1"), f.getNode("tablet-2")
@@ -73,15 +72,8 @@ func TestReleaseSuppliesMissingContent(t *testing.T) {
 	}
 }
 
-func skipUnlessLatestRelease(t *testing.T) {
-	if *releaseVersion != "0.3.0" {
-		t.Skip("the release under test is 0.3.0")
-	}
-}
-
 // Only tablet-2 runs the release. It reads both channels, and tablet-1 uploads a digest without its content.
 func TestReleaseSuppliesNoContentOfAnotherDocument(t *testing.T) {
-	skipUnlessLatestRelease(t)
 	t.Parallel()
 	f := startFleet(t)
 	tablet, content := f.getNode("tablet-1"), generateBytes(1000)

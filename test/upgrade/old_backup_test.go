@@ -20,6 +20,9 @@ touch -t 202001021200 hub.backup
 `
 
 func TestOldBackupOfTheReleaseRaisesTheAlarm(t *testing.T) {
+	if *releaseVersion == syncingVersion {
+		t.Skip("only a backup before 0.4.0 is dated by its modification time")
+	}
 	t.Parallel()
 	command := exec.Command("bash", "-ec", oldBackupScript, "bash", releaseBinary, currentBinary)
 	command.Dir = t.TempDir()

@@ -5,12 +5,11 @@ package upgrade
 import (
 	"net/http"
 	"net/url"
-	"slices"
-	"strings"
 	"testing"
 
 	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/internal/cluster"
+	"github.com/portmere/coppice/test/clustertest"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -24,8 +23,7 @@ func TestFilteredPullFromARelease(t *testing.T) {
 	source := formatAdminURL(t, releaseHub) + "/" + database
 
 	var result struct {
-		WrittenCount int      `json:"docs_written"`
-		Warnings     []string `json:"warnings"`
+		WrittenCount int `json:"docs_written"`
 	}
 	f.sendRequest(hub, http.MethodPost, "/_replicate", map[string]any{"source": source, "target": "channel", "create_target": true, "channels": []string{sharedChannel}}, &result)
 	if err := hub.Client().DoJSON(t.Context(), http.MethodGet, client.JoinPath("channel", "moved"), nil, new(any)); err == nil || result.WrittenCount == 0 {
@@ -34,18 +32,7 @@ func TestFilteredPullFromARelease(t *testing.T) {
 
 	target := formatAdminURL(t, hub) + "/relayed"
 	f.sendRequest(hub, http.MethodPost, "/_replicate", map[string]any{"source": source, "target": target, "create_target": true, "doc_ids": []string{"kept"}, "continuous": true}, new(any))
-	require.WaitUntil(t, "the task warns of CouchDB's protocol", func() bool {
-		var tasks []struct {
-			Warnings []string `json:"warnings"`
-		}
-		f.sendRequest(hub, http.MethodGet, "/_active_tasks", nil, &tasks)
-		for _, task := range tasks {
-			if slices.ContainsFunc(task.Warnings, func(warning string) bool { return strings.Contains(warning, "CouchDB's protocol") }) {
-				return true
-			}
-		}
-		return false
-	})
+	clustertest.WaitUntil(t, func() error { return f.compareDocument(hub, "relayed", "kept") })
 }
 
 func formatAdminURL(t *testing.T, n *cluster.Node) string {

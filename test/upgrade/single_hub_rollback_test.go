@@ -40,6 +40,7 @@ coppice export orders --data data
 
 // The test runs the commands of docs/upgrading.md as they are written.
 func TestSingleHubRollsBack(t *testing.T) {
+	skipUnlessReleaseSyncs(t)
 	t.Parallel()
 	page, err := os.ReadFile("../../docs/upgrading.md")
 	require.NoError(t, err)

@@ -18,6 +18,13 @@ func (f *fleet) upgradeNode(n *cluster.Node, isKilled bool) {
 	f.setOnline(false)
 	f.writeEveryKind(n, "unsent")
 	f.extendPastPruning(n, "hot-"+n.Name)
+	f.replaceBinary(n, isKilled)
+	f.setOnline(true)
+	f.waitUntilConverged()
+}
+
+// replaceBinary restarts n with currentBinary on the same data directory.
+func (f *fleet) replaceBinary(n *cluster.Node, isKilled bool) {
 	if isKilled {
 		require.NoError(f.t, n.Kill())
 	} else {
@@ -25,8 +32,6 @@ func (f *fleet) upgradeNode(n *cluster.Node, isKilled bool) {
 	}
 	n.Binary = currentBinary
 	require.NoError(f.t, n.Start(f.t.Context()))
-	f.setOnline(true)
-	f.waitUntilConverged()
 }
 
 // Between them, the two orders run each link of the topology with the older version on each side.

@@ -12,20 +12,16 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/cluster"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
 func TestReleaseEvictsNothingOnAWithdrawnReport(t *testing.T) {
-	skipUnlessLatestRelease(t)
 	t.Parallel()
 	checkEvictionOnWithdrawnReport(t, "tablet-2", "hub-2", "hub-1")
 }
 
 func TestReleaseDepotEvictsNothingOnAWithdrawnReport(t *testing.T) {
-	skipUnlessLatestRelease(t)
 	t.Parallel()
-	knownbug.ExpectFailure(t, 1, "depot-1 has evicted a photo while only one hub runs")
 	checkEvictionOnWithdrawnReport(t, "depot-1", "hub-1", "hub-2")
 }
 
@@ -82,9 +78,7 @@ func (f *fleet) waitForEviction(t *testing.T, client *cluster.Node, contents [][
 
 // The manual tablet syncs only while one hub runs, so its downloads alone confirm the photos.
 func TestReleaseEvictsNoConfirmedDownloadOnAWithdrawnReport(t *testing.T) {
-	skipUnlessLatestRelease(t)
 	t.Parallel()
-	knownbug.ExpectFailure(t, 1, "the tablet has evicted a photo while only one hub runs")
 	f := startFleet(t)
 	hub, stoppedHub, tablet := f.getNode("hub-2"), f.getNode("hub-1"), f.getNode("tablet-2")
 	for _, n := range f.nodes[:2] {

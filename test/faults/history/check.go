@@ -100,9 +100,7 @@ func Check(record *Record) *Report {
 	for _, id := range slices.Sorted(maps.Keys(byDocument)) {
 		d := &documentChecker{checker: c, id: id, operations: byDocument[id], shown: map[*Operation]frontier{}}
 		d.graph = buildGraph(d.operations, d.listShownIDs())
-		if !record.HasServerThatRoutesByLeaves() {
-			d.onlyMove = d.graph.findOnlyMove()
-		}
+		d.onlyMove = d.graph.findOnlyMove()
 		d.checkReplies()
 		d.checkOrder()
 		d.checkFinalState()

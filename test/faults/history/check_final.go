@@ -5,19 +5,6 @@ import (
 	"slices"
 )
 
-// listLeafChannels returns the channels by which a server that RoutesByLeaves routes a document: those of its live leaves, or else of its tombstones.
-// If such a tombstone names no channel, they are the channel history, which leaves do not show.
-func listLeafChannels(leaves []Leaf) (channels []string, isHistory bool) {
-	hasLiveLeaf := slices.ContainsFunc(leaves, func(leaf Leaf) bool { return !leaf.Deleted })
-	for _, leaf := range leaves {
-		if !leaf.Deleted || !hasLiveLeaf {
-			leafChannels := leaf.ListChannels()
-			channels, isHistory = append(channels, leafChannels...), isHistory || leaf.Deleted && len(leafChannels) == 0
-		}
-	}
-	return channels, isHistory
-}
-
 // HubState is a document as the first hub shows it.
 type HubState struct {
 	Leaves   []Leaf
@@ -28,9 +15,6 @@ type HubState struct {
 // its servers may route the document differently, it may hold or lack it.
 func (r *Record) DescribeDivergence(hub HubState, leaves []Leaf, channels []string) error {
 	isHeld := len(channels) == 0 || intersects(hub.Channels, channels)
-	if leafChannels, isHistory := listLeafChannels(hub.Leaves); len(channels) > 0 && r.HasServerThatRoutesByLeaves() && isHeld != (isHistory || intersects(leafChannels, channels)) {
-		isHeld = len(leaves) > 0
-	}
 	var expected []Leaf
 	if isHeld {
 		expected = hub.Leaves

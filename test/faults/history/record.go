@@ -28,8 +28,6 @@ type Node struct {
 	Servers []string
 	// ForwardsForeignDocuments is set if tablets push documents outside Channels through this node.
 	ForwardsForeignDocuments bool `json:",omitzero"`
-	// RoutesByLeaves is set for a server of 0.2.0 or older, which routes a conflict by all live leaves.
-	RoutesByLeaves bool `json:",omitzero"`
 }
 
 // Credential is a device's grant.
@@ -132,11 +130,6 @@ type Record struct {
 	// FinalReadsStart is the start of the last pass over every document of every node, which follows
 	// all writes and faults.
 	FinalReadsStart Time
-}
-
-// HasServerThatRoutesByLeaves reports whether a reassignment need not hold.
-func (r *Record) HasServerThatRoutesByLeaves() bool {
-	return slices.ContainsFunc(r.Nodes, func(node Node) bool { return node.RoutesByLeaves })
 }
 
 // WriteFile stores the record as gzip-compressed JSON.
