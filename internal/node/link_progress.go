@@ -103,6 +103,7 @@ func (l *link) updateProgress(change func()) {
 	change()
 	l.advanceCompletionLocked()
 	l.followReplicasLocked()
+	l.storeCaughtUpLocked()
 	l.markDirtyLocked()
 	for _, sessions := range l.peerSessions {
 		reverse := sessions[len(sessions)-1]
@@ -172,4 +173,5 @@ func (l *link) recordFailure(group *serverGroup, err error) {
 		group.hasLoggedIncompatibility = replicate.IsIncompatible(err)
 	}
 	group.lastError, group.progress.CaughtUp = err, false
+	l.storeCaughtUpLocked()
 }

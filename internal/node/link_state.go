@@ -1,7 +1,11 @@
 package node
 
 import (
+	"fmt"
+	"slices"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/portmere/coppice/internal/node/uploads"
 	"github.com/portmere/coppice/internal/protocol"
@@ -27,6 +31,8 @@ type storedStatus struct {
 	DeferredCount int                  `json:"set_aside_count"`
 	Unsubscribed  unsubscribedChannels `json:"unsubscribed"`
 	LastComplete  time.Time            `json:"last_complete"`
+	// CaughtUpScope is link.computeScopeHash if the latest sessions of a manual link have caught up, and otherwise 0.
+	CaughtUpScope uint64 `json:"caught_up_scope,omitzero"`
 }
 
 // format1Status adds the members that disk format 1 has in place of a ledger.
@@ -57,6 +63,7 @@ func (l *link) loadStatus(database *store.Database) error {
 	if l.stored.ReplicaID != 0 {
 		for _, group := range l.groups {
 			group.completeTime = l.stored.LastComplete
+			group.progress.CaughtUp = l.isManual() && l.stored.CaughtUpScope == l.computeScopeHash() && !database.NeedsRecovery()
 		}
 		l.settledLedger = l.stored.Ledger
 		l.relayRefusals()
@@ -89,5 +96,22 @@ func (l *link) flushStatus() {
 	l.relayRefusals()
 	if err := l.database.PutMetadata(store.EncodeMetadata(statusKey, stored)); err != nil {
 		l.node.logger.Warn("cannot store the sync status", "database", l.settings.Database, "error", err)
+	}
+}
+
+// computeScopeHash identifies the servers and channels with which the link catches up.
+func (l *link) computeScopeHash() uint64 {
+	return xxh3.Hash(fmt.Appendf(nil, "%#v", [][]string{l.settings.Upstreams, l.settings.Peers, l.settings.Channels}))
+}
+
+// storeCaughtUpLocked follows each change of a group's progress. A restart interrupts the session of a continuous link, so that stores 0.
+func (l *link) storeCaughtUpLocked() {
+	var scope uint64
+	if l.isManual() && !slices.ContainsFunc(l.groups, func(group *serverGroup) bool { return !group.progress.CaughtUp }) {
+		scope = l.computeScopeHash()
+	}
+	if scope != l.stored.CaughtUpScope {
+		l.stored.CaughtUpScope = scope
+		l.markDirtyLocked()
 	}
 }

@@ -496,3 +496,19 @@ func TestHubRefusalReachesCloneOfRelayingDepot(t *testing.T) {
 		clone.requireBacklog(1, 1)
 	})
 }
+
+func TestManualTabletStaysCaughtUpAcrossARestart(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		f.add("hub", node.RoleHub, node.Link{})
+		tablet := f.addTablet("tablet", "a", "hub")
+		tablet.sync()
+		for _, expected := range []bool{true, false} {
+			waitUntilQuiescent()
+			tablet.restartFrom(tablet.disk)
+			if status, err := tablet.SyncStatus(databaseName); err != nil || status.CaughtUp != expected {
+				t.Errorf("status = %+v, %v, expected CaughtUp %t", status, err, expected)
+			}
+			tablet.edit("order", "a")
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 
@@ -31,6 +32,7 @@ const (
 
 // ParseDeferralCause decodes a reason. Checkpoints and peers of every version carry only the text.
 func ParseDeferralCause(reason string) DeferralCause {
+	reason = removeQuotedText(reason)
 	switch diskFull := store.ErrDiskFull.Error(); {
 	case reason == reasonIncomplete, reason == reasonStaleHaveSet:
 		return DeferredInTransfer
@@ -72,4 +74,15 @@ func (d *Direction) ListAllDeferred() (deferred []Deferral, isWhole bool) {
 		deferred = d.Deferred
 	}
 	return deferred, len(deferred) == d.DeferredCount
+}
+
+// quotedText matches the output of %q, also if the length limit of a reason has truncated it.
+var quotedText = regexp.MustCompile(`"(?:[^"\\]|\\.)*"?`)
+
+// removeQuotedText returns reason without the ids and names in it, which users choose.
+func removeQuotedText(reason string) string {
+	if !strings.Contains(reason, `"`) {
+		return reason
+	}
+	return quotedText.ReplaceAllLiteralString(reason, "")
 }

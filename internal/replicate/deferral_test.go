@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/portmere/coppice/internal/store"
@@ -16,6 +17,17 @@ func TestOnlyTheReceiversFullDiskNeedsSpace(t *testing.T) {
 	} {
 		if cause := ParseDeferralCause(reason); cause != expected {
 			t.Errorf("ParseDeferralCause(%q) = %d, expected %d", reason, cause, expected)
+		}
+	}
+}
+
+func TestDocumentIDDoesNotMakeARefusalPending(t *testing.T) {
+	for _, id := range []string{store.ErrDiskFull.Error(), `" ` + store.ErrDiskFull.Error(), reasonSeekingContent, ErrAttachmentsPaused.Error()} {
+		reason := fmt.Sprintf("%v: document %q", store.ErrForbidden, id)
+		for _, entry := range []Deferral{{ID: id, Reason: reason}, {ID: id, Reason: reason[:len(reason)-1]}} {
+			if entry.IsPending() || entry.LacksContent() {
+				t.Errorf("the reason %q counts as pending, expected a refusal", entry.Reason)
+			}
 		}
 	}
 }

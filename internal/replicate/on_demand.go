@@ -22,12 +22,12 @@ const (
 
 // LacksContent tells whether the receiver has deferred the document for content that another server may have.
 func (s Deferral) LacksContent() bool {
-	return strings.Contains(s.Reason, reasonSeekingContent)
+	return strings.Contains(removeQuotedText(s.Reason), reasonSeekingContent)
 }
 
 // IsPending tells that the document waits for its transfer, free space, the end of a pause or a search, and is not refused.
 func (s Deferral) IsPending() bool {
-	return s.IsInTransfer() || s.NeedsSpace() || strings.HasSuffix(s.Reason, ErrAttachmentsPaused.Error()) || strings.Contains(s.Reason, reasonSeekingContent)
+	return s.IsInTransfer() || s.NeedsSpace() || strings.HasSuffix(removeQuotedText(s.Reason), ErrAttachmentsPaused.Error()) || strings.Contains(removeQuotedText(s.Reason), reasonSeekingContent)
 }
 
 func (s *session) areAttachmentsPaused() bool {

@@ -74,8 +74,10 @@ func (s *sender) release() {
 	s.connection.heartbeater.stop()
 	s.feed.closeWatcher()
 	// The peer's Close may overtake the handling of its last acknowledgement.
-	if m := s.latestAcknowledgement.Load(); m != nil {
+	if m := s.latestAcknowledgement.Load(); m != nil && s.isClient {
 		s.releaseAcknowledgedContent(m)
+	} else if m != nil {
+		_ = s.handleAcknowledgement(m) // The session has ended, and an invalid m changes nothing.
 	}
 	s.fetches.abandonFetches()
 }

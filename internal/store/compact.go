@@ -38,7 +38,8 @@ func (d *Database) Compact(ctx context.Context) error {
 			return err
 		}
 	}
-	err := d.compactor.compactTables(ctx, false)
+	// A subscriber drops documents, and the keys that delete them are too small to make a table worth rewriting.
+	err := d.compactor.compactTables(ctx, d.Subscription() != nil)
 	return cmp.Or(context.Cause(ctx), err)
 }
 

@@ -227,6 +227,13 @@ func (s *Session) RecordProgress(progress replicate.Progress) {
 // Disconnect ends the session.
 func (s *Session) Disconnect() {
 	s.update(func(device *Device) {
+		// A pending upload ends with its session, and may reach this node through another server.
+		listed, _ := s.progress.Pull.ListRefusals()
+		for _, entry := range listed {
+			if entry.IsPending() && s.sessionCount == 1 {
+				device.DeferredCount = max(0, device.DeferredCount-1)
+			}
+		}
 		s.replaceProgressLocked(replicate.Progress{})
 		if s.sessionCount--; s.sessionCount == 0 {
 			device.LastContact, device.LastCaughtUp = s.confirmedContact, s.confirmedCaughtUp

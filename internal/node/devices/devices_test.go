@@ -91,3 +91,16 @@ func TestLastContactOfASilentDeviceDoesNotAdvance(t *testing.T) {
 		}
 	})
 }
+
+func TestDisconnectedDeviceCountsRefusalsButNoPendingUploads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		database, r := openDatabase(t, vfs.NewMem()), startRegistry(t)
+		session := r.Connect(database, "tablet", "tablet", "")
+		deferred := []replicate.Deferral{{ID: "photo", Reason: replicate.ErrAttachmentsPaused.Error()}, {ID: "foreign", Reason: "forbidden"}}
+		session.RecordProgress(replicate.Progress{Pull: replicate.Direction{Settled: true, Deferred: deferred, DeferredCount: 2}})
+		session.Disconnect()
+		if listed, err := r.List(database); err != nil || listed[0].DeferredCount != 1 {
+			t.Errorf("List() = %+v, %v, expected DeferredCount 1", listed, err)
+		}
+	})
+}
