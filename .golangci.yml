@@ -37,18 +37,19 @@ linters:
             - pkg: github.com/portmere/coppice/internal/cluster
             - pkg: github.com/portmere/coppice/internal/client
         server:
-          files: ["${config-path}/{*.go,internal/**}", "!$test", "!${config-path}/internal/{cli,demo,cluster,client,server,httpapi,console,config}/**"]
+          files: ["${config-path}/{*.go,internal/**}", "!$test", "!${config-path}/internal/{cli,demo,cluster,client,server,httpapi,shardrouter,console,config}/**"]
           deny:
             - pkg: github.com/portmere/coppice/internal/server
             - pkg: github.com/portmere/coppice/internal/httpapi
+            - pkg: github.com/portmere/coppice/internal/shardrouter
             - pkg: github.com/portmere/coppice/internal/console
             - pkg: github.com/portmere/coppice/internal/config
         node:
-          files: ["${config-path}/internal/**", "!$test", "!${config-path}/internal/{cli,demo,cluster,client,server,httpapi,console,config,node}/**"]
+          files: ["${config-path}/internal/**", "!$test", "!${config-path}/internal/{cli,demo,cluster,client,server,httpapi,shardrouter,console,config,node}/**"]
           deny:
             - pkg: github.com/portmere/coppice/internal/node
         sync:
-          files: ["${config-path}/internal/**", "!$test", "!${config-path}/internal/{cli,demo,cluster,client,server,httpapi,console,config,node,replicate,couchclient,auth,edit,query}/**"]
+          files: ["${config-path}/internal/**", "!$test", "!${config-path}/internal/{cli,demo,cluster,client,server,httpapi,shardrouter,console,config,node,replicate,couchclient,auth,edit,query}/**"]
           deny:
             - pkg: github.com/portmere/coppice/internal/replicate
             - pkg: github.com/portmere/coppice/internal/couchclient
@@ -56,13 +57,22 @@ linters:
             - pkg: github.com/portmere/coppice/internal/edit
             - pkg: github.com/portmere/coppice/internal/query
         store:
-          files: ["${config-path}/internal/**", "!$test", "!${config-path}/internal/{cli,demo,cluster,client,server,httpapi,console,config,node,replicate,couchclient,auth,edit,query,store}/**"]
+          files: ["${config-path}/internal/**", "!$test", "!${config-path}/internal/{cli,demo,cluster,client,server,httpapi,shardrouter,console,config,node,replicate,couchclient,auth,edit,query,store}/**"]
           deny:
             - pkg: github.com/portmere/coppice/internal/store
         storage-internals:
           files: ["${config-path}/{*.go,internal/**}", "!$test", "!${config-path}/internal/store/**"]
           deny:
             - pkg: github.com/portmere/coppice/internal/store/
+        store-parts:
+          # Package store calls them, and passes in an interface.
+          list-mode: lax
+          files: ["${config-path}/internal/store/{backup,queries,repair}/*.go", "!$test"]
+          allow:
+            - github.com/portmere/coppice/internal/store/kv
+            - github.com/portmere/coppice/internal/store/layout
+          deny:
+            - pkg: github.com/portmere/coppice/internal/store
         layout:
           files: ["${config-path}/internal/store/layout/*.go", "!$test"]
           deny:
@@ -97,9 +107,51 @@ linters:
             - pkg: github.com/portmere/coppice$
             - pkg: github.com/portmere/coppice/bench
             - pkg: github.com/portmere/coppice/test
+        statement:
+          files: ["${config-path}/internal/auth/{statement,groups}/*.go", "!$test"]
+          deny:
+            - pkg: github.com/portmere/coppice
+            - pkg: net
+            - pkg: os
+            - pkg: time
         revtree:
           list-mode: lax
           files: ["${config-path}/internal/{revtree,binread}/*.go", "!$test"]
+          allow:
+            - github.com/portmere/coppice/internal/binread
+            - github.com/portmere/coppice/internal/routing
+          deny:
+            - pkg: github.com/portmere/coppice
+            - pkg: github.com/cockroachdb/pebble
+            - pkg: net
+            - pkg: os
+            - pkg: time
+        field-merge:
+          list-mode: lax
+          files: ["${config-path}/internal/{fieldmerge,revhistory}/*.go", "!$test"]
+          deny:
+            - pkg: net
+            - pkg: os
+            - pkg: time
+        shard:
+          list-mode: strict
+          files: ["${config-path}/internal/shard/*.go", "!$test"]
+          allow: [cmp, errors, fmt, maps, slices, strconv, strings, github.com/zeebo/xxh3]
+        feed-position:
+          list-mode: strict
+          files: ["${config-path}/internal/feedposition/*.go", "!$test"]
+          allow: [encoding/binary, errors, fmt, math, regexp, slices, strconv, strings, sync, github.com/portmere/coppice/internal/binread, github.com/portmere/coppice/internal/protocol]
+        gateway:
+          list-mode: strict
+          files: ["${config-path}/internal/node/gateway/*.go", "!$test"]
+          allow: [cmp, fmt, slices, github.com/portmere/coppice/internal/node/readiness, github.com/portmere/coppice/internal/protocol]
+        legacy:
+          list-mode: strict
+          files: ["${config-path}/internal/legacy/*.go", "!$test"]
+          allow: [iter, slices, strconv, strings, github.com/portmere/coppice/internal/revtree, github.com/portmere/coppice/internal/routing]
+        routing:
+          list-mode: lax
+          files: ["${config-path}/internal/routing/*.go", "!$test"]
           allow:
             - github.com/portmere/coppice/internal/binread
           deny:

@@ -1,10 +1,11 @@
 GO ?= go
 TEST_FLAGS ?=
 SEED_COUNT ?= 2000
+FAILED_SEEDS = test/simulation/testdata/failed_seeds
 FUZZ_TIME ?= 20000x
 RELEASES ?= 0.1.0 0.2.0 0.3.0 0.4.0
 
-.PHONY: build test simulate interop test-mobile test-upgrade test-blackbox test-disk-use fuzz lint release clean
+.PHONY: build test test-short simulate interop test-mobile test-upgrade test-blackbox test-disk-use fuzz lint release clean
 
 # Builds the static binary ./coppice.
 build:
@@ -18,12 +19,18 @@ test:
 		xargs -P 16 -I{} $(GO) test -timeout 30m $(TEST_FLAGS) -run '^({})$$' ./internal/node
 	$(GO) test -C examples/inspector $(TEST_FLAGS) ./...
 
+# Runs the unit tests, without the fleets of internal/node and the tests that test/slow_tests.txt lists.
+test-short:
+	$(GO) test $(TEST_FLAGS) -skip "^($$(paste -sd '|' test/slow_tests.txt))$$" $$($(GO) list ./internal/... | grep -v '/internal/node$$')
+
 # Runs whole fleets under simulated faults, one per seed; see docs/testing.md.
 simulate:
-	$(GO) run ./test/simulation/cmd/simulate -count $(SEED_COUNT)
-	$(GO) run ./test/simulation/cmd/simulate -small-disks -count 48
-	$(GO) run ./test/simulation/cmd/simulate -unreliable -count 16
+	$(GO) run ./test/simulation/cmd/simulate -count $(SEED_COUNT) -seed-file $(FAILED_SEEDS)/default.txt
+	$(GO) run ./test/simulation/cmd/simulate -small-disks -count 48 -seed-file $(FAILED_SEEDS)/small_disks.txt
+	$(GO) run ./test/simulation/cmd/simulate -unreliable -count 16 -seed-file $(FAILED_SEEDS)/unreliable.txt
 	$(GO) run ./test/simulation/cmd/simulate -authentication -count 40
+	$(GO) run ./test/simulation/cmd/simulate -groups -count 20
+	$(GO) run ./test/simulation/cmd/simulate -merge -count 300
 
 # Runs real CouchDB clients and a real CouchDB; see docs/compatibility.md.
 interop:

@@ -54,6 +54,7 @@ func TestEveryDocumentIsPendingAfterRepair(t *testing.T) {
 		must(0, db.SetLink(coppice.Link{Upstreams: []string{serverURL}, Manual: true}))
 		must(db.Put(fmt.Sprint("day-", day), "", map[string]int{"day": day}))
 		must(db.Sync(t.Context(), nil))
+		must(db.Sync(t.Context(), nil)) // This pulls the hub's assignment, which would otherwise be in the next day's table.
 		must(0, db.Close())
 	}
 	// The next edit reuses the acknowledged sequence of the edit in the newest table.

@@ -7,14 +7,14 @@ import (
 )
 
 // ParseEnrollment returns the link in the output of `coppice credential issue --upstream`, for [DB.SetLink].
-// Its Channels are those that the credential may read in this database.
+// It names no channels and follows groups, so the hubs decide what the device holds and where it syncs.
 func (db *DB) ParseEnrollment(text string) (Link, error) {
 	enrollment, err := auth.ParseEnrollment(text)
 	if err != nil {
 		return Link{}, wrapInvalid(err)
 	}
-	link := Link{Upstreams: enrollment.Upstreams, Token: enrollment.Token}
-	if link.Channels, err = enrollment.GetReadChannels(db.name); err != nil {
+	link := Link{Upstreams: enrollment.Upstreams, Token: enrollment.Token, FollowGroups: true}
+	if err := enrollment.CheckReadGrant(db.name); err != nil {
 		return Link{}, wrapInvalid(err)
 	}
 	for _, certificate := range enrollment.Authorities {

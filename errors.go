@@ -29,6 +29,8 @@ var (
 	ErrOffline = node.ErrOffline
 	// ErrIncomplete reports a sync that left documents or channels outstanding. [DB.Status] names them.
 	ErrIncomplete = node.ErrIncomplete
+	// ErrNotReplicated reports that two hubs are not known to hold a document. See [DB.WaitUntilReplicated].
+	ErrNotReplicated = node.ErrNotReplicated
 	// ErrUnauthorized reports a sync whose credential a server has rejected. Local edits are kept for the next one.
 	ErrUnauthorized = auth.ErrUnauthorized
 	// ErrRevoked and ErrExpired are the cases of [ErrUnauthorized] in which the device must be enrolled again.

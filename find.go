@@ -151,7 +151,8 @@ func (db *DB) WatchQuery(ctx context.Context, q Query) iter.Seq2[Page, error] {
 }
 
 func isSameVersion(a, b Document) bool {
-	return a.ID == b.ID && a.Revision == b.Revision && a.HasConflicts == b.HasConflicts && a.HasDeleteConflict == b.HasDeleteConflict
+	return a.ID == b.ID && a.Revision == b.Revision && a.HasConflicts == b.HasConflicts && a.HasDeleteConflict == b.HasDeleteConflict &&
+		a.HasChannelConflict == b.HasChannelConflict
 }
 
 // Index orders the documents that have all of its fields.

@@ -19,11 +19,14 @@ type Document struct {
 	// Body is a JSON object. Its numbers are exactly as they were written.
 	Body        json.RawMessage
 	Attachments []Attachment
-	// HasConflicts tells that the document has other live leaves, see [DB.GetLeaves], or a delete conflict.
+	// HasConflicts tells that the document has other live leaves, see [DB.GetLeaves], a delete conflict or a channel conflict.
 	HasConflicts bool
 	// HasDeleteConflict tells that one node deleted the document while another edited it. It lasts
 	// until [DB.Resolve] keeps the edit or [DB.Delete] repeats the deletion.
 	HasDeleteConflict bool
+	// HasChannelConflict tells that no live leaf names the document's current channels, as after a move that was overruled.
+	// It lasts until [DB.Resolve].
+	HasChannelConflict bool
 
 	// tombstones lists the deleted leaves of a delete conflict, which [DB.Resolve] may override.
 	tombstones []string
@@ -45,9 +48,10 @@ func loadDocument(stored *store.Document, leaf *revtree.Leaf) (Document, error) 
 }
 
 func newDocument(id string, state *revtree.State, leaf *revtree.Leaf, body []byte) Document {
+	conflicts := state.Conflicts()
 	return Document{
 		ID: id, Revision: leaf.ID.String(), Body: body, Attachments: convertAttachments(leaf.Attachments),
-		HasConflicts: state.IsConflicted(), HasDeleteConflict: state.HasDeleteConflict(),
+		HasConflicts: state.IsConflicted(), HasDeleteConflict: conflicts.HasDeleteConflict, HasChannelConflict: conflicts.HasChannelConflict,
 	}
 }
 

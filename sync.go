@@ -18,6 +18,8 @@ import (
 type Link struct {
 	// Upstreams are base URLs of depots or hubs, in failover order.
 	Upstreams []string
+	// FollowGroups puts the upstreams of the credential's groups before Upstreams, once a server has named them. It needs Token.
+	FollowGroups bool
 	// Channels selects the documents that this device holds. Empty selects all that the credential may read.
 	// Every local edit is uploaded, whatever its channels.
 	Channels []string
@@ -41,7 +43,7 @@ type Link struct {
 func (db *DB) SetLink(link Link) error {
 	err := db.node.SetLink(node.Link{
 		Database: db.name, Upstreams: link.Upstreams, Channels: link.Channels, Token: link.Token, Authority: link.Authority, Manual: link.Manual,
-		OnDemand: link.OnDemand, AttachmentBudgetBytes: link.AttachmentBudgetBytes,
+		FollowGroups: link.FollowGroups, OnDemand: link.OnDemand, AttachmentBudgetBytes: link.AttachmentBudgetBytes,
 	})
 	if errors.Is(err, node.ErrInvalidRequest) {
 		return wrapInvalid(err)
@@ -187,10 +189,25 @@ func (db *DB) GetUploadStatus(id string) (UploadStatus, error) {
 	return UploadStatus{UploadState(status.State), status.Reason}, wrapDocumentError("get", id, err)
 }
 
+// WaitUntilReplicated blocks until two hubs durably hold the current state of the document id and its attachments, so that
+// it survives the loss of any one disk. It starts no sync: with a manual link, call [DB.Sync] first. It returns [ErrNotReplicated]
+// when ctx ends, and at once if the fleet has one hub or a server has refused the document. The write stays stored either way.
+// Like [DB.GetUploadStatus], it returns [ErrNotFound] for a document that is absent, or was dropped after a reassignment.
+func (db *DB) WaitUntilReplicated(ctx context.Context, id string) error {
+	handle, err := db.getHandle()
+	if err == nil {
+		_, err = db.node.GetUploadStatus(db.name, id)
+	}
+	if err == nil {
+		err = db.node.WaitUntilReplicated(ctx, handle.Database(), id)
+	}
+	return wrapDocumentError("replicate", id, err)
+}
+
 func convertDeferred(entries []replicate.Deferral) []SetAside {
 	var converted []SetAside
 	for _, entry := range entries {
-		converted = append(converted, SetAside(entry))
+		converted = append(converted, SetAside{ID: entry.ID, Reason: entry.Reason})
 	}
 	return converted
 }

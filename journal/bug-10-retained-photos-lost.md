@@ -25,3 +25,5 @@ A hub on a manual link copied nothing at all, and now does so in each sync: `Tes
 **Attempt that failed.** A hub stored the time of each on-demand client's last `Hello`, and counted the 30 days up to the oldest. That passes the test, and failed two others.
 One tablet that never returned stopped every expiry: after 720 days the hub still had the removed photo. And the second hub, which had never met the tablet, deleted its copy after 30 days.
 Replicating the times would cure the second. Nothing cures the first, because a lost tablet and an offline one are equally silent, and a large fleet always has one. The change was not kept.
+
+**Fixed in 0.5.0.** See [omit only content that a hub holds](omit-only-uploaded-content.md).

@@ -14,3 +14,5 @@ be later than the page.
 A hub with a replaced disk gets the fingerprints from its peer; see [bug 26](bug-26-evicted-fingerprint.md).
 If a depot without them refills it first, the peer's equal state is never transferred. The conflict then lasts until the hubs sync, or for good if the peer loses its disk too:
 `TestReplacedHubGetsItsPeersFingerprintsAfterADepotHasRefilledIt` is expected to fail.
+
+**In 0.5.0,** [ids outrank counters](ids-outrank-counters.md), which closes what was left.

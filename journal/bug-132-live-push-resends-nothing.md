@@ -19,3 +19,6 @@ restarts only the pull, or ends both for good. The writes stay on the device. `T
 A prototype failed the pull of a live `sync` of PouchDB 9.0.0: after 503 only the pull restarted, and after 401 both directions ended. Neither resent anything.
 A pulled revision does wake the push, so a `sync` resends at the next change in its channels. The server could invent such a revision, but every app would
 store and see that document, and a push without a pull would still not get it. That was not built.
+
+**Checked, and the fail-safe.** In PouchDB 9.0.0, `replicate` listens only to `src.changes`, so nothing from the target wakes an idle push.
+A server now acknowledges a push once a connected second server has it; see bug 131. The case remains only if every server that had the write has lost it.

@@ -22,3 +22,7 @@ so the only remedy is to leak every object at each restart. `TestCloneInTheSameL
 
 **Attempt that failed.** Making every start a new uploader passes that test. But a hub whose 20 photos were replaced between each of five restarts kept 100 objects instead of 20, and nothing would ever delete the rest.
 A hub that restarts more often than it replaces a photo would delete nothing at all. The change was not kept.
+
+**Third fix.** A hub deletes an object only once a peer has received, or a confirmed backup holds, every change before its retirement. The cut-off test passes.
+That replaces the 12 hours after an unclean start, and the host name, which made each start of a container a new uploader that never deleted its objects.
+A streamed backup does not count until its receiver confirms it, because storing it may fail. A clone that is itself backed up still deletes the objects of a stopped original.

@@ -28,3 +28,5 @@ and the digests were equal. A merge now compares the contents before it removes 
 - A wrong counter within the bound that also passes its checksum. An honest device that carries a depot's pruned edits sends the same bytes. A leaf with an inflated generation widens the bound.
 - A write extends one of two contents before they meet. The replaced content no longer exists to be compared.
 - Seed 7300731 passes, but its schedule has changed since it failed, so that proves nothing about its unreadable attachment. It needed fingerprints turned off.
+
+**In 0.5.0,** [ids outrank counters](ids-outrank-counters.md), which closes the case of the wrong counter.

@@ -1,4 +1,4 @@
-# Bug 222: behind a hub of 0.3.0, a depot misjudges pending revisions (open)
+# Bug 222: behind a hub of 0.3.0, a depot misjudges pending revisions
 
 **Found by** the tester of the fix of [bug 207](bug-207-early-revocation-discards-pending-revisions.md).
 
@@ -12,3 +12,5 @@ cannot tell them apart. Discarding in every such case would lose the revisions o
 **Avoiding it.** Upgrade the hubs before the depots.
 
 **Test.** `TestRecordsOfAnEarlierHubTellAReplacementFromARevocation`, expected to fail.
+
+**Closed in 0.5.0,** which does not sync with that hub. The test is gone.

@@ -26,3 +26,5 @@ So can one in which a depot forwards a document that it may not read, such as 13
 
 Seed 140000206 with `-unreliable`, at a511353, is reported as the depot's case again: it has its own creation of the id, and the hubs answer its request for the other leaf's photo with "not found".
 Seed 141028648 at b746aff is that case too: a depot that may no longer read the order's channel holds one of its leaves, and the hub has the file but refuses the request.
+
+**Fixed in 0.5.0.** See [omit only content that a hub holds](omit-only-uploaded-content.md).

@@ -23,3 +23,5 @@ That costs one unsynced append for each commit that adds an attachment or moves 
 
 **Left.** The file has at least the latest 16 MiB of references, about 150,000, and none from before the first on-demand node. If a rebuild loses any other document together with its pointer or its reference,
 the only hub keeps the file but reports it as missing. A complete copy would need its own compaction. `TestReaderReturnsADocumentThatTheReferenceLogLacks` is expected to fail.
+
+**Fixed in 0.5.0.** See [omit only content that a hub holds](omit-only-uploaded-content.md).

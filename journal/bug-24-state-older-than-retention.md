@@ -20,3 +20,13 @@ A backup of formats 1 to 3 is dated by its file (`TestOldBackupOfTheReleaseRaise
 
 **Left.** The loss itself (`TestOldBackupOfTheOnlyHubGetsADroppedEditBack`). For any finite retention there is an older backup. Dropping only what a backup covers does not help, because the operator can restore an earlier one.
 No alarm is raised for the volume snapshot of an only hub without an upgraded depot, or for an earlier release's backup that is piped or was copied without its time.
+
+**Replaced in 0.5.0.** No age of a backup is safe for every operator, so the 30 days are gone. `coppice backup` confirms its file to the hub, whose reports then carry
+the backup's sequence. A depot translates that into its own feed, with at most 256 stored acknowledgements. A node asks for one retained document per round, and for all once that is dropped.
+It also stores its latest drop, and reports a hub whose epochs lack that change. Tests: `TestDropOfAnOwnEditWaitsForAConfirmedBackup`, `TestRestoreOfAnOlderBackupRaisesTheAlarm`.
+
+Counting a streamed backup lost by reasoning: its receiver may fail to store it. Asking any depot for a retained document lost too: one that lacks the reassignment shows the document again.
+
+**Cost.** A fleet with one hub and no backups never frees those documents. Tablets of 0.4.0 keep their timer.
+
+**Left.** The hub cannot know that a volume snapshot exists, so it cannot hold objects for one. `retention_days` remains that limit.

@@ -23,3 +23,5 @@ was used.
 **Cost.** A node also reopens after any other such step, and a server after a suspension, and a write at that instant gets 503.
 
 **Left.** Edits between the return and the setting of the clock, and tablets that use the Go or mobile API or another system.
+
+**In 0.5.0,** [ids outrank counters](ids-outrank-counters.md), which closes what was left.

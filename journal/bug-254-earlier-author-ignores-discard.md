@@ -15,3 +15,12 @@ It could not tell the move from an edit that the depot only forwards.
 
 **Second attempt, undone.** In 153d3be the removal had a flag if the depot held the document in one of the tablet's channels, and the tablet then followed. Its tester showed that a tablet
 thereby reverted a move that a hub had accepted. That wrong answer is worse than this reported stall: `TestReaderKeepsAnAcceptedMoveThatItsDepotHasDiscarded`.
+
+**Fix.** A tablet now [lists its writer ids](ids-outrank-counters.md), and the removal also has the version vector of the state that the depot has kept. The tablet follows if that proves each of its own entries.
+It does not know the ids that it used under 0.4.0, so a document that it has edited only then still needs its own discard. The move to a channel that the depot lacks stays a documented limit, for the reason above.
+
+**Without a subscription.** Every tablet now records which states it has only pulled. By itself that made it follow the discard of a move to a channel that the depot lacks, as `TestDiscardOnADepotReachesItsTablets` showed,
+because no channel counts as missing without a subscription. So the removal also has the channels that its sender holds. A state that it pulled under 0.4.0 still needs its own discard.
+
+**Still open, not a limit.** A connected depot could ask its hubs whether their version vectors cover the move, as it does for a document of which it has no record, and pass a negative answer on in the removal.
+That was not built. `TestReaderFollowsAConnectedDepotsDiscardOfAMoveOutOfItsChannels` is expected to fail.

@@ -49,3 +49,5 @@ their id, and a node that has forgotten it cannot tell it from a real offline ed
 
 While the depot of a carried state still holds the document, only it has the fingerprints. The conflict then lasts until its next sync, or for good if it loses its disk first:
 `TestHubGetsTheFingerprintsOfAStateThatATabletHasCarried` is expected to fail.
+
+**In 0.5.0,** [ids outrank counters](ids-outrank-counters.md), which closes what was left.

@@ -30,3 +30,5 @@ and through a depot also if it has over 16 read-only channels. The depot keeps t
 **Regression that stays.** The depot marks the document, not the revision. After a reader has pushed even an unedited copy, the hub also refuses a holder's edit from that depot, as 0.3.0 did.
 The depot keeps and lists the edit, and the holder's direct sync with a hub stores it. A reader's write access was worse.
 The read grant `*` marks every channel, also one that the device may write.
+
+**Fixed in 0.5.0** by [pending records](pending-records.md). The depot's copy is another creation of the id, or a record that the hub judges with the tablet's grants.

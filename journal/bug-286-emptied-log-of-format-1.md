@@ -15,3 +15,10 @@ or if a live log that precedes that file has no record. The node raises the alar
 
 **Left.** A log that was cut in the middle, or an emptied one that followed a flush, still lost 4 and 20 of 20 documents without an alarm. No fix is possible: a kill of 0.1.0
 leaves the same files, as a run with a compaction and a kill confirmed for the second case. `TestTruncatedLogOfFormatVersion1RaisesTheAlarm` is expected to fail.
+
+**A fail-safe that was not built** (reasoning only): treat the first open of every format 1 directory as a recovery. A recovery fetches only what another node holds, so it cannot return
+the unsent edits that this bug loses. Every intact 0.1.0 server would refuse its clients after the upgrade until a source had delivered, and an alarm that every upgrade raises tells the operator nothing.
+
+**Checked.** A truncated log loses a suffix of the commits, checkpoints included, so the directory equals an old disk. The ordinary sync already returns every edit that another node has:
+`TestTruncatedLogOfTheReleaseLosesNoSyncedEdit` halves the log of a real 0.1.0 hub, and that of a tablet, and gets all 40 documents back. A forced recovery would add only refusals until then. An intact tablet that is
+upgraded offline would refuse reads, and the first upgraded hub would wait for a peer of 0.1.0, with which it cannot sync. So it stays unbuilt. The unsent edits have no other copy, and leave no trace.

@@ -26,3 +26,9 @@ It costs about 12 bytes, and as many for each recorded revision.
 
 **Left.** The document reads as deleted between the two requests, as in CouchDB. It is listed as a delete conflict if the server restarts between the `_revs_diff` and the tombstone:
 `TestStockResolutionHasOneResultAfterALostOffer` is expected to fail. So it is if two servers get one request each before they sync, and the conflict's leaves have different channels.
+
+## In 0.5.0
+
+[Offers](stock-deletions.md) were first kept only in memory, because storing them makes a `_revs_diff` a write. But only an offer with two missing revisions needs it, which takes a conflict.
+Those of the last 64 such requests are now metadata, up to 1,024 revisions each, at one fsync per request; that was not timed. `TestStockResolutionHasOneResultAcrossARestart` passes.
+Offers beyond those bounds are still lost by a restart. A failover between the offer and the push is in `docs/limits.md`.

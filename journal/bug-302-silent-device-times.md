@@ -8,8 +8,9 @@
 
 **Fix.** When a device's last session ends, they return to the times that its messages confirm.
 
-**Left.** Until the session times out, in about 50 s, both still follow the clock. Confirmed times alone would show every idle device as lagging by a heartbeat.
+**Second fix.** The times are only ever those that messages confirm, which deleted the second pair of times. An idle device would then
+lag by up to a heartbeat, so its lag is 0 until a heartbeat is overdue. The stored heartbeat is the earliest confirmed time of the connected devices.
 
-**Test.** `TestLastCompleteOfAOneShotSyncPrecedesUnsentWrites`. `TestLastContactOfASilentDeviceDoesNotAdvance` is expected to fail.
+**Test.** `TestLastCompleteOfAOneShotSyncPrecedesUnsentWrites`, `TestLastContactOfASilentDeviceDoesNotAdvance`.
 
 **Cost.** A copy of the progress for each session, under 1 KB.

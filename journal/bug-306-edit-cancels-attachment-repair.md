@@ -12,3 +12,5 @@
 
 **Left.** The tester of this fix found that a depot which has dropped the order after a reassignment needs the photo from the tablet, and defers the edit until the tablet reaches a hub.
 `TestEditWithALostAttachmentPassesADepotAfterAReassignment` is expected to fail.
+
+**Fixed in 0.5.0.** See [omit only content that a hub holds](omit-only-uploaded-content.md).

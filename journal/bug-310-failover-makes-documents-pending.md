@@ -15,3 +15,8 @@ A tablet that may only read listed an order as refused that it had only download
 
 **Attempt that failed.** The same rule for refusals passed that test. But a depot gives the same answer if its hub was restored without the order, and the reader then reported nothing about the only copy:
 `TestReaderWithTheOnlyCopyReportsItsRefusal`. A transfer repairs that case by itself, and a refusal does not.
+
+**Narrowed in 0.5.0.** A depot forwards the state as a [pending record](pending-records.md), which the hub finds covered. A credential without any write grant gets no record,
+because it could otherwise fill 4 GiB on every depot, so its refusal remains.
+
+**Moved to `docs/limits.md`.** With a hub on a volume snapshot, the depot and the tablet have the same data in both histories. The test now checks the refusal and its end.

@@ -13,3 +13,6 @@ During the upload, the sync status and other metadata added up to 7 KB a second 
 
 **No fix was attempted.** A higher limit for the status alone only delays the stall, because other small records are written too. One for all metadata would let merges and drops commit
 while a rollback time or a pin cannot be stored, which needs a review of every caller of `PutMetadata`.
+
+**Fixed in 0.5.0.** The limit stays the same for both kinds of write, so no caller of `PutMetadata` sees a new case. Metadata now releases all but 128 KiB of the ballast, and only a commit
+of documents releases the rest. No number of status writes can take that part. The test passes. Metadata has 128 KiB less before it is refused.

@@ -1,6 +1,6 @@
 # Bug 318: a hub's search omits the connected author of a second creation
 
-**Found by** the simulation, seed 141003022 at a511353. **Open.**
+**Found by** the simulation, seed 141003022 at a511353.
 
 **Symptom.** A hub reported a photo as missing and raised the damage alarm, although a connected depot had it. The hub served the photo about a second later.
 
@@ -11,3 +11,5 @@ Unlike in bug 226, the holder is in reach.
 **Test.** `TestSearchAsksTheAuthorOfASecondCreation` is expected to fail. It also requires that the photo arrives afterwards, and that no finding remains.
 
 **Attempt.** Asking every client passes the test, but discloses ids to credentials without the grant. The search would need the channels of the offered leaf. Those are the sender's claim, and a search discloses an id and a digest to their readers.
+
+**Fixed in 0.5.0.** See [omit only content that a hub holds](omit-only-uploaded-content.md).

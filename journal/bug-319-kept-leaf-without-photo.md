@@ -17,3 +17,5 @@ In the test every sync fails and the depot's later edit does not reach the hub, 
 **Test.** `TestEditPassesAStaleLeafWithoutItsAttachment` in `internal/node` removes the photo's files on both nodes. Its case "invalid counters and no fingerprints" is an expected failure. The two cases with only one of those conditions pass.
 
 **Open.** No fix was tried.
+
+**In 0.5.0,** [ids outrank counters](ids-outrank-counters.md), which closes what was left.

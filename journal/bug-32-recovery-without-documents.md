@@ -27,3 +27,7 @@ and that tablet refuses their absence until a server has delivered them (`TestEm
 While it refuses any, such a tablet now pulls in a second session, after 10 s at first and every two minutes at last (`TestConnectedTabletLearnsThatItsServerHasRecovered`). Ending the sessions on
 the server was rejected, since that would interrupt every tablet for the few that started empty. A server that is a copy, or lacks over 1,024 documents, sends one hash that stands for
 every id (`TestEmptyTabletDeniesNoDocumentThatItsServerCannotList`), so the tablet then answers 503 for each absent id.
+
+**Fourth fix.** The server notes the channel history of each transfer that it could not merge, and stores it with the unrecovered document. If one may be in a tablet's channels, or
+its channels are unknown, the `Hello` has a further reserved hash, and the tablet refuses listings. Other crews' tablets are not affected, and the wire format is unchanged.
+Announcing only the hashes of the tablet's own channels would need no reserved value, but a tablet that subscribes to another channel later would deny those ids again.

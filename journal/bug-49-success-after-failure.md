@@ -27,3 +27,10 @@ It costs up to 1,000 requests for each such page. The tester of this fix found t
 
 **Attempt that was undone.** In commit 1870b8e, `export` asked for stubs with a new parameter, named them and exited with 6. A server of 0.2.0 refused the parameter, which broke the manual's rollback.
 A manual depot exported a stub for a photo that its hub had again, and a lost file without a marker still failed the export.
+
+**Fourth fix.** `_all_docs` and `_changes` list an attachment with a missing marker as a stub. `export` treats such a line as it does a broken response, so it still tries the download,
+names the attachment and exits with 7. Reads of one document and `_bulk_get` still fail, since a replicator would take their stub for content that it holds. `import` is unchanged.
+
+**Fifth fix.** `export` downloads each attachment of such a document singly, and writes only the lost one as a stub, with `content_sha256` and `content_lost`. The import of an administrator stores it under a missing marker,
+so the revision keeps its id and a device can still supply the content. Without `content_lost`, a stub of a discard file would become missing silently. `TestImportStoresALostAttachmentAsMissing`.
+The first response of a plain `export` was not checked for stubs, and now is. Stock peers remain without a fix.

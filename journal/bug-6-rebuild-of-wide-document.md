@@ -42,3 +42,44 @@ Recording the branch would not suffice: a merge that discards a leaf by its dot 
 
 A document whose leaves all came from the upstream is still deleted and fetched again, because a node without a write grant could never
 upload the new dots. If the register's own entries are lost, the node routes by the leaves until its next merge. A document with a damaged part in an intact block stays unreadable until a peer sends it.
+
+## In 0.5.0
+
+The argument above needs a lost *live* leaf. Most wide documents have one or two, and many tombstones. A rebuild deleted the fingerprints of every damaged document, although they are what
+lets a peer discard a pruned ancestor.
+
+**Fix.** The head stores the sum of the live leaves' fingerprints (`State.LiveLeafHash`, 8 bytes); a header without a conflict gives it too. If the salvaged state has that sum, it keeps the fingerprint pages that are
+older than the header, and drops the stale leaves that they list. Each such id then has a kept descendant, or is on a branch that a lost tombstone has ended.
+`TestSalvageThatLosesATombstoneRevivesNoPrunedRevision` fails if they are never kept, and `TestSalvageThatLosesALiveLeafDiscardsNoAncestorOfIt` if they always are.
+
+**Rejected on paper.**
+
+| Option | Why not |
+|---|---|
+| Keep the fingerprints above the lost leaves' generations | A stale leaf among the parts makes that bound too low, and a peer's last copy is then discarded |
+| Leave unsent paths unpruned | Each edit rewrites the whole path, and `_revisions` exceeds `revs_limit` |
+| Store the last acknowledged ancestor in each leaf | The server may hold a later one whose acknowledgement was lost |
+| Store each pruned id's child | It would decide the example above while those records survive. It adds at least 8 bytes to every edit, and does not end the case below |
+
+**No fix.** The damage may take any record that links the kept leaf X to its pruned ancestor A, and a node that pulled X across a gap never had one. With a live leaf lost too, A may be the last copy of that branch.
+Showing it as a conflict is then the only result that loses nothing. `TestSalvagedLeafSupersedesAnAncestorThatItHasPruned` stays expected to fail.
+
+**Seeds 521019750 and 524001554.** In both, the damage took a live leaf, and the deletions of earlier leaves, which returned from an older table. Their fingerprints
+survived, so the rebuild knows that each has a descendant, but not whether that is the lost leaf. A stored child for each pruned id would probably have decided most of them.
+It was not built: it adds 8 bytes to every edit, and the same damage can take those records. Discarding such leaves can lose the last copy of a branch.
+
+**Lineages.** Seed 730002248 at 43a70334 failed in the same way, as one of 15,000. A link need not be stored for each id: it is enough that the successive leaves of a branch
+share a number. The part of a leaf that has replaced another in a wide state now ends with that leaf's lineage, 8 bytes that never leave the node. Only one leaf of a lineage is live at a time,
+so a salvage keeps its latest readable member and loses no branch. The link is in the kept leaf's own part, so no damage takes it alone.
+
+| Option | Verdict |
+|---|---|
+| Discard each pruned leaf that a kept one may descend from | Rejected on paper: it can discard the last copy of unsent work |
+| The head stores the generation of the second live leaf | Not built: it decides only for the winner's branch |
+| A lineage in each leaf's part | Chosen |
+
+The reading found a second cause: the salvage compared whole ids, so it missed an earlier leaf that was an [abbreviated ancestor](abbreviated-ancestors.md) of a kept one.
+`lineage_test.go` and `TestRebuildThatLosesALiveLeafRevivesNoEarlierLeafOfAnotherBranch` have both. The seed's schedule changed with the size of the parts, so it does not test the fix.
+3,000 seeds that always damage a node with a wide document did not reproduce the failure either, so the gain in the simulation is not measured.
+
+An earlier leaf still returns if the kept one forks from it, if it precedes the document's becoming wide, or if one merge brought several leaves across a gap. So does a peer's copy of an ancestor, as above.

@@ -19,3 +19,5 @@ other removal, the device's guard gives the affected leaves a new dot, uploads t
 **Left.** If no former grant admits that upload, the device keeps the document and lists it as refused until it is discarded.
 The server has no evidence that it has the leaf, and the device no right to write it, so dropping could lose an edit and accepting would bypass a revocation.
 `TestDeviceWithoutAnyGrantDropsALeafThatAnInflatedCounterCovers` is expected to fail.
+
+**In 0.5.0,** [ids outrank counters](ids-outrank-counters.md), which closes what was left.

@@ -67,7 +67,7 @@ first upload, an idle connection took 35 KiB for 44. Most of that difference is 
 
 ## At size
 
-[docs/performance.md](../docs/performance.md#connected-tablets-version-030) has the set-up. The machines refused more than 20,000 file descriptors, so the runs have 30,000 tablets.
+[performance-history.md](performance-history.md#connected-tablets-version-030) has the set-up. The machines refused more than 20,000 file descriptors, so the runs have 30,000 tablets.
 The old version ran once, between the second and the third run of the new one. It also lacks other work of the same days on merging and encoding.
 
 | | b9ce705 | ed1f094, three runs |

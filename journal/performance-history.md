@@ -1,10 +1,224 @@
-# Performance of 0.1.0 and 0.2.0
+# Performance of 0.1.0 to 0.4.0
 
 These are past runs, with the targets of their time; several targets have since been withdrawn. [docs/performance.md](../docs/performance.md) has the
 current figures. Ranges cover three runs, a single figure is a single run, and a **bold** result missed its target.
 
-The storms below used the earlier benchmark, in which a TCP proxy modelled the links without loss or slow start, and byte counts excluded TLS. They are not
+From "0.2.0: links that keep resetting" on, the storms used the earlier benchmark, in which a TCP proxy modelled the links without loss or slow start, and byte counts excluded TLS. They are not
 comparable with those of [the present one](storm-benchmark.md), and their commands need the `bench` of their version.
+
+## 0.5.0: runs before the release's figures
+
+The first comparison with 0.4.0 on an idle machine, at 43a70334, found two regressions.
+
+- **Parallel queries and bulk reads** were 25 to 45% slower: see [http-isolation.md](http-isolation.md).
+- **A reconnect of 4,000 tablets in 6 s** had a p99 of 0.69, 0.78, 1.3 and 1.9 s, against 0.23, 0.30, 0.31 and 1.9 s in the alternating runs of 0.4.0. It was not profiled.
+  Each hub now holds a connection for every tablet, and the benchmark's one process of tablets nearly fills the machine.
+
+`burst` with 200 tablets had a p99 of 1.3 s against 1.7, in one run. Setting up `aged` with 20 tablets took longer than 170 s once, where 0.4.0's whole run took 158 s; that was not examined.
+The same VM varied more than expected: in the run with 660 s of CPU steal, the reconnect's p99 was 6.3 s, and 538 sessions or dials failed without a fault.
+
+## Version 0.4.0
+
+Only these figures were measured again, each in three alternating runs on one shared machine, before and after the change that the row names.
+[CHANGELOG.md](../CHANGELOG.md#costs) lists the other costs.
+
+| Change | Figure | Before | After |
+|---|---|---|---|
+| All fixes up to commit 0373e0a against 0.3.0: a `lan` storm of 60 tablets | KB per catch-up | 147 | 240 |
+| The same | Catch-up, p50; p99, ms | 107-127; 171-218 | 119-130; 208-252 |
+| The same | Hub CPU per catch-up, ms | 47-57 | 54-60 |
+| The same storm at commit 1f1bbbf | KB per new tablet | 2,071-2,078 | 2,230-2,236 |
+| A second fsync for each commit: 1,000 sequential `PUT` requests on ext4 | Write, p50, µs | 705-958 | 847-1,121 |
+| All fixes up to commit 548b7e2 against 0.3.0: an attachment of 2 MiB | Upload, p50, ms | 12.3-13.1 | 12.5-14.4 |
+| The same | Download, p50, ms | 2.2-2.5 | 2.3-2.7 |
+
+The sections below therefore understate this version's bytes, its catch-up time on slow links and its write latency. Uploads to a bucket are also read back now.
+
+## The storm (version 0.3.0)
+
+Commit fc331ce, built with cgo, on AMD EPYC VMs: two hubs of 4 cores, each on its own machine, and three machines of 8 cores for the tablets. Tablets reconnect at 33 a second, with TLS
+and device credentials, while the hubs compact, sync with each other and take writes. Each pulls about 1,000 documents and pushes 30 edits, or 500. The versions ran
+alternately, and no run had a violation. Every machine runs:
+
+```sh
+bench storm -machines ADDRESSES -machine INDEX -baseline COPPICE_0_2_0 -binary COPPICE -scenario cellular -congestion cubic,bbr -tablets 300 -bare -seed SEED
+```
+
+### Cellular
+
+300 ms, 1 Mbit/s and 2% loss each way, in real packets. Seconds from the call of `Sync`, over 891 returning tablets in three runs. The bare transfer sends the same
+bytes over TLS and TCP with the hub's default congestion control.
+
+| Hub's default | Version | p50 | p99 | p99 by run | Bare p50; p99 | KB | Hub CPU, ms |
+|---|---|---|---|---|---|---|---|
+| CUBIC | 0.2.0 | 14.9 | 36.7 | 36.7-39.0 | 13.4; 37.1 | 836 | 74 |
+| CUBIC | **0.3.0** | **2.08** | **3.37** | 3.07-3.55 | 2.77; 7.78 | 160 | 83 |
+| BBR | 0.2.0 | 9.4 | 16.1 | 16.1-16.8 | 7.8; 14.4 | 817 | 61 |
+| BBR | **0.3.0** | **2.12** | **3.37** | 3.27-3.80 | 2.56; 4.76 | 160 | 85 |
+
+A roaming tablet has a median of 2.4 s and moves 166 KB; one with 500 edits, 2.7 s and 233 KB. A new tablet takes 17 s for 1.9 MB. The goal of 2.0 and 3.2 s is missed.
+
+### Other links
+
+Except for `lan`, the figures of 0.2.0 are from separate runs on such machines.
+
+| Scenario, with 60 to 300 tablets | Figure | 0.2.0 | 0.3.0 |
+|---|---|---|---|
+| `wan`: 80 ms and 10 Mbit/s | p99, s | 2.09-2.14 | 0.62-0.93 |
+| `lan` | p50, s | 0.10-0.14 | 0.16-0.21 |
+| | p99, s | 0.20-0.59 | 1.08-1.49 |
+| `silent-hub` | p99, s | 3.15-3.50 | 0.71-0.92 |
+| `cellular+continuous`, from the return of the routes | First packet, p50, s | 11.1 | 0.39 |
+| | Caught up, p50; p99, s | 31.7; 68.9 | 2.7; 4.5 |
+| `cellular+continuous-online`, from `PUT /_online` | First packet, p50, s | 11.5 | 0.002 |
+| | Caught up, p50; p99, s | 30.9; 68.1 | 2.4; 3.6 |
+| `unreliable`: 64 kbit/s, a reset every 5 to 20 s | p50, s | 258-263, with 20 tablets on one machine | 47 |
+| `unreliable-silent` | p50, s | none in 1,200, likewise | 54 |
+
+On a LAN a catch-up is slower than in 0.2.0. The tablet spends twice the processor time on it, and 67 tablets share each machine.
+
+### Bytes and processor time
+
+On the LAN. The first three rows are single runs of `lan+uniform`, at commit 7e38ed0.
+
+| Per catch-up | 0.1.0 | 0.2.0 | 0.3.0 |
+|---|---|---|---|
+| KB, with one to three members per edit; roaming | 822; 882 | | 148; 156 |
+| KB, with one member per edit | 755 | | 112 |
+| KB; hub CPU in ms, if an edit rewrites 70% of the body | 647; 44 | | 467; 76 |
+| KB of a first sync | 2,489-3,092 | 2,519-3,128 | 2,873-3,570 |
+| Hub CPU, ms | 30-35 | 37-42 | 43-49 |
+| Tablet CPU, ms | 126-155 | 137-171 | 298-342 |
+| Tablet RSS, MiB | 32 | 37 | 43-44 |
+
+Hub CPU misses its goal, which is half of 0.1.0's and never above it.
+
+After a year (`aged+uniform`, 10 tablets on one machine), a catch-up moves 1.48 times the bytes of a young fleet's and a first sync 1.42 times. A resolved conflict keeps 195 bytes.
+
+## Connected tablets (version 0.3.0)
+
+Commit ed1f094 on AMD EPYC VMs: two hubs of 8 cores, and eight machines of 8 cores for 30,000 tablets and 225 depots. The VMs allow a process 20,000 file descriptors, so the
+goal of 40,000 was not run; the rates are those of the full fleet. A crew has 300 documents, a tenth of the storm's. The hubs ran on the two VMs that lost least
+processor time to their hosts, which still was up to 7%. Every replica [verified](../docs/benchmarks.md#connected-tablets).
+
+```sh
+bench connected -machines ADDRESSES -machine INDEX -binary COPPICE -tablets 30000 -documents 300 -offline-edits 30 \
+  -edits 2000 -duration 40s -reconnect 90s -reconnect-edits 100 -failover=false -site-directory /dev/shm
+```
+
+| Load | Figure | Three runs | Goal |
+|---|---|---|---|
+| 2,000 edits a second | Tablet to tablet, p50; p99, ms | 8-13; 68, 82, 149 | p99 100 |
+| | Cores of each hub; its commits per edit | 3.4-3.6; 1.5-1.9 | |
+| Idle | Live heap and stack per connection, KiB | 34 | 40 |
+| 333 reconnect each second, with 30 edits each | Catch-up, p50; p99, s | 0.04-0.05; 0.89, 0.91, 1.95 | p99 0.5 |
+| | Interactive write, p99, ms | 115-468 | 20 |
+| | Tablet to tablet, p99, s | 0.49-1.2 | |
+
+The collector may hold as much memory again as is live, and the kernel's socket buffers are not counted. The reconnect misses its goals.
+
+These are single runs with `-tablets 15000 -reconnect 45s -burst 5s`, which one hub can hold:
+
+| Load | Figure | Result | Goal |
+|---|---|---|---|
+| 1,500 reconnect each second, three times what the hubs serve | Tablet to tablet among the others, at up to 100 edits a second, p99 | 0.50 s | 1 s |
+| A hub is killed under 2,000 edits a second | Its 7,613 clients have caught up with the other, p50; all | 8 s; 20 s | |
+| | Tablet to tablet meanwhile, p50; p99 | 0.14 s; 16 s | |
+| The remaining hub | Tablet to tablet, p50; p99 | 10; 209 ms | p99 500 ms |
+
+## The full fleet (version 0.1.0)
+
+Two hubs of 8 cores with 12 million documents, 300 depots and 40,000 tablets, each its own process, on 102 AMD EPYC VMs. In each storm 8,000 tablets reconnect
+within 120 s, with TLS and device credentials, while the hubs compact, sync with each other and take writes. The commands are those of
+[`bench fleet`](../docs/benchmarks.md#many-machines), on commit a3dda4c. No storm had a violation, and all 40,302 nodes verified at the end.
+
+| Storm | p50 | p99 | Hub CPU per catch-up | Write p99 | Hub RSS |
+|---|---|---|---|---|---|
+| At the hubs, 3 ms round trip | 0.08 s | 0.18 s | 42 ms | 7 ms | 4.5 GiB |
+| Through the depots | 0.06 s | 0.15 s | 28 ms | 6 ms | 4.7 GiB |
+| All in one second | 6 s | all in 27 s | 24 ms | 20 ms | 5.8 GiB |
+| 80 ms and 10 Mbit/s, cold hubs | 0.93 s | 1.53 s | 34 ms | 7 ms | 4.1 GiB |
+| One hub goes silent after 60 s | 0.31 s | 4.4 s | 37 ms | 12 ms | 5.5 GiB |
+
+| Operation | Result |
+|---|---|
+| Hub start after `kill -9` | 0.2-0.8 s |
+| An empty hub catches up from its peer | 118 s |
+| 300 empty depots catch up at once | 30 s |
+| After a partition with 16,000 conflicts: hubs agree; every tablet has synced | 12 s; 38 s |
+
+## The HTTP API (version 0.3.0)
+
+Commit f1187d2 and version 0.1.0 ran alternately, without cgo, on a 32-vCPU AMD EPYC VM: 8 cores for the server, 8 for the load, and 100,000 documents, most of which
+fit the document cache. CouchDB's figures are from an earlier run on such a VM, with its replicator's random start-up delay disabled.
+
+```sh
+taskset -c 24-31 go run ./bench api -server-cores 16-23 -duration 2s [-couchdb SCRIPT]
+```
+
+| Thousands a second | CouchDB | 0.1.0 | 0.3.0 |
+|---|---|---|---|
+| Durable PUT, new documents, 64 connections | 2.2-2.9 | 35-37 | 28-34 |
+| Durable PUT, updates | 2.0-2.5 | 29-31 | 26-28 |
+| GET, Zipf | 6.6-6.9 | 138-156 | 140-146 |
+| GET, uniform | 6.8-7.2 | 92-108 | 98-107 |
+| `_bulk_docs`, documents | 15-18 | 104-119 | 124-133 |
+| `_revs_diff`, rows | 53-59 | 1,610-1,800 | 1,570-1,780 |
+| `_bulk_get`, rows | 22-23 | 1,090-1,230 | 1,160-1,230 |
+| `_changes`, rows | 118-127 | 1,790-2,040 | 2,000-2,150 |
+| Full replication, documents | 6.0-7.4 | 149-176 | 131-144 |
+
+After a compaction a document takes 1,219 bytes of disk, or 956 in a build with cgo. It takes 882 in 0.1.0, and 1,787 in CouchDB.
+
+## Photos (version 0.3.0)
+
+Version 0.3.0, on 32 shared and busy cores. A catch-up of 300 orders, of which 60 have gained a 3 MB photo, at 100 ms and 20 Mbit/s (`go test -run '^$' -bench CatchUpWithPhotos`):
+
+| | No photos | [On demand](../docs/on-demand.md) | All photos |
+|---|---|---|---|
+| Time | 0.33-0.34 s | 0.33-0.34 s | 73 s |
+| Traffic | 88 KB | 91 KB | 180 MB |
+
+Such photos over HTTP, with the [object store](../docs/object-storage.md) on the same machine (`test/interop/run -run '^$' -bench AttachmentStorage -cpu 1,8`):
+
+| MB/s | Write, 1 client | Write, 8 clients | Read, 1 client | Read, 8 clients |
+|---|---|---|---|---|
+| Data directory | 94-108 | 455-551 | 439-500 | 846-1,009 |
+| SeaweedFS 4.18 | 42-45 | 164-183 | 217-230 | 474-520 |
+
+## Queries (version 0.3.0)
+
+Version 0.3.0 at commit 3b86e0f, with the command of the HTTP API and `-phases 'index|find|scan'`. The index has a status and a timestamp.
+
+| Per second | CouchDB | Coppice | Ratio |
+|---|---|---|---|
+| Index build, documents | 10,500-12,600 | 42,000-97,000 | 4-8× |
+| `_find` of 50 documents, one connection | 105-119 | 580-725 | 5-6× |
+| The same, 16 connections | 171-182 | 5,800-7,200 | 32-40× |
+| Scan without an index that matches a day, documents | 44,000-46,000 | 660,000-780,000 | 15-18× |
+| Scan that matches everything, documents | 29,000-32,000 | 210,000-250,000 | 7-8× |
+
+With 4 million documents, 50 rows take 4.2 ms and the selective scan 11 s. In Go, on a tablet with 3,000 documents, they take 1.1-1.3 ms, or 18-21 ms without an index
+(`go test -bench Database`). Three indexes raise a hub's processor time per catch-up from 41-47 ms to 47-49 (`bench storm -scenario lan,lan+indexed`).
+
+## Documents with 2,000 branches (version 0.3.0)
+
+The same commit, on the other cores of that machine. In `recent`, five-edit branches fork from the last 100 of 900 generations.
+
+```sh
+taskset -c 8-15 go run ./bench wide -server-cores 0-7 [-branches 20000] [-couchdb URL]
+```
+
+| Seconds | Shape | CouchDB | 0.1.0 | 0.3.0 |
+|---|---|---|---|---|
+| Add them one request at a time | `siblings` | 18 | 1.7-2.0 | 2.0-2.2 |
+| | `recent` | 39-40 | 1.9-2.0 | 2.1-2.3 |
+| Replicate to an empty node | `siblings` | 16 | 0.11-0.13 | 0.12-0.13 |
+| | `recent` | 30-32 | 0.11-0.13 | 0.15-0.18 |
+| Resolve all in one request | Both | | 0.04-0.06 | 0.05-0.09 |
+
+One edit of such a document costs 1.04-1.13 times an ordinary one, and its sync sends the body and 1.9 KB.
+While the document arrives whole, the slowest write of another document takes 12-19 ms.
 
 ## 0.2.0: links that keep resetting
 
@@ -201,7 +415,7 @@ The last four rows are medians of three runs on an idle machine, commit fa83d7e.
 
 ## 0.1.0: targets of the HTTP API and of wide documents
 
-The measured figures are still in [docs/performance.md](../docs/performance.md). The HTTP API met every target: 10× CouchDB for durable writes, `_revs_diff`,
+The measured figures are [above](#the-http-api-version-030). The HTTP API met every target: 10× CouchDB for durable writes, `_revs_diff`,
 `_bulk_get` and `_changes`, 15× for reads and replication, 6× for `_bulk_docs`, and 0.7× its disk. With 2,000 branches, replication (100×), one edit (2× an
 ordinary one, and the body plus 4 KB to sync), resolution (0.25 s) and scaling to 20,000 (15×) met theirs. Adding siblings reached **10-11×** of 20×.
 
@@ -212,3 +426,8 @@ ordinary one, and the body plus 4 KB to sync), resolution (0.25 s) and scaling t
 | 2,000 disjoint 100-id paths: add; replicate | 1.8-1.9 s; 0.13-0.16 s. CouchDB added 384 in 60 s |
 | Write p99 of another document while the wide one is edited | 1.8-2.3 ms; otherwise 1.9-2.7 |
 | Its slowest write while 20,000 branches arrive | 84-148 ms |
+
+## The cellular storm at 64af03f3
+
+Three runs, with 0.4.0 on another VM: p50 2.13-2.18 s against 2.94-3.02, p99 3.3-3.4 s against 4.5-4.8, and hub CPU 63-74 ms against 63-68.
+The manual has three later runs of 6e3dda19, which alternated with 0.4.0. Their gain in p99 is smaller, because 0.4.0 was faster there.

@@ -48,6 +48,34 @@ Two more changes came from the full-size fleet:
 
 A session older than a minute ranked by the time of its request, and so behind the whole backlog of catch-ups, once for each unit. At three times the sustainable arrival rate, connected tablets waited 55 s. A fixed head start would fail again when the backlog outgrew it, and strict priority could starve the catch-ups. So sessions that have caught up have their own queue, and the two queues get slots alternately (8a8b85f). In the scheduler's test, a unit behind a backlog of 1,000 in the other queue waits for at most two. On processes, alternation was not enough: see [connected-tablets.md](connected-tablets.md#a-reconnect-of-everyone).
 
+## Sharing by time
+
+At full size, while about 150 caught-up depots pushed bulk edits to each hub, a nearly empty sync of a tablet took 10 s. The weight of 8 to 1 counts units and assumes that live ones are short,
+but a depot's unit is a whole batch. That this was the cause is an inference. Live units now also yield once they have had more slot time than the others, within a balance of 100 ms (2bae044a).
+In the scheduler's test, with live units of 50 ms and others of 1 ms, the others get 50 units for each live one, where they got an eighth. With short live units nothing changes. It was not measured on processes.
+
+In a burst of 8,000 tablets at full size, sessions lost their priority after a minute in the queue, and then took turns: a hub finished 5 in six seconds, and its last 850 together.
+Time in the queue no longer counts toward that minute. The burst was not repeated.
+
+## First syncs
+
+A first sync ranked by its start, like any catch-up, at three to four times the work. The sessions of empty tablets now have a third queue, which gets one of nine units while returning tablets wait (181d67b2).
+A delay added to their priority would fail once the backlog outgrew it.
+
+One hub of 2 cores; 60 returning tablets at 15 a second, and as many first syncs. One run each, on an otherwise idle VM whose host added about 20% of noise.
+
+| | Returning p50, ms | Returning p99, ms | First syncs p99, ms |
+|---|---|---|---|
+| No first syncs | 99 | 130 | |
+| One queue | 156 | 282 | 500 |
+| Their own queue; two runs, the second with the next change | 134, 146 | 207, 209 | 371, 478 |
+
+The ratio of the p99 fell from 2.2 to **1.6, against a target of 1.3.** The likely rest is that units are not preempted: both slots often hold a first sync's batch. A hub with more slots frees one sooner.
+Reserving a slot would halve a rollout's throughput on such a hub, and was not built.
+
+A session that waited in the queue also looked like a slow link, so an overloaded hub chose the denser and dearer compression. That wait no longer counts (d7f2bdc9).
+For 30 first syncs in one second on one core, the hub took 101 and 110 ms each against 111 and 113, and sent 6-7% more bytes. A third pair did not finish in its time limit.
+
 ## Exempting tablets from the pacer
 
 The pacer also delays an edit to a connected tablet, if the session scanned less than 250 ms before. Latency is that of a crew with an edit every 0-200 ms on a hub that keeps accepting sessions. CPU is from `bench storm -scenario continuous-online+uniform` with 40 or 60 tablets, relative to the run with the same seed, on a busy machine.
@@ -72,6 +100,6 @@ Hubs list each other, so there are two connections, and a rebuild would transfer
 
 ## The resulting rules
 
-- A node runs one unit of sync work (a scan, a merge or a frame) per processor, less one that stays free for interactive requests. While units queue, a server adjusts that number every 2 ms so that one processor is in fact idle, but not below half. The oldest session goes first, until it has moved 4 MiB or scanned 8,192 entries; after that it queues anew for each unit. No slot or snapshot is held across network I/O, so a stalled link costs one frame of memory. Sessions that have caught up get 8 of 9 slots, and sessions between hubs bypass the queue.
+- A node runs one unit of sync work (a scan, a merge or a frame) per processor, less one that stays free for interactive requests. While units queue, a server adjusts that number every 2 ms so that one processor is in fact idle, but not below half. The oldest session goes first, until it has moved 4 MiB or scanned 8,192 entries; after that it queues anew for each unit. No slot or snapshot is held across network I/O, so a stalled link costs one frame of memory. Sessions that have caught up get 8 of 9 units but at most about half of the time, first syncs get 1 of 9 of the rest, and sessions between hubs bypass the queue.
 - A receiver merges up to 8 consecutive frames at once, and one while other work queues. An offer or a reply waits for the running merge of its document. Between hubs it uses half the processors or more, up to 6. A page counts for the checkpoint once its frames and all earlier ones are merged.
 - A continuous session offers a change at once. On a node that has accepted 8 sessions in the last 3 s, it offers changes at most every 250 ms.

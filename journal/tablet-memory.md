@@ -81,6 +81,38 @@ largest block that was freed, and keeps later blocks of that size in its heap. I
 
 A heap profile attributes 8 MiB of the rest to one buffer that Pebble allocated for a batch and still references.
 
+## Fourth round: the peak of a catch-up
+
+The limit is 56 MiB. Without cgo, as released, the peak was 59 MiB in the median and 67 at most. `bench storm` now reports it (`VmHWM`).
+
+Of that, 30 MiB are the executable, which has grown to 34. A heap profile of an idle tablet explained the rest: **12 MiB of memtables, where 8 were expected.**
+Pebble starts with memtables of 256 KiB, 512 KiB, 1 MiB and 2 MiB. It removes them from its queue by reslicing, so the array behind the slice keeps them alive
+until the ninth rotation, which is several catch-ups later. With cgo they are freed explicitly. The collector then let the heap grow by half, memtables included.
+
+`bench storm -scenario checkpoint+uniform -tablets 60 -rate 20`, without cgo, two alternating runs on an otherwise idle VM. Every leaf was verified.
+
+| Each row adds to the previous | Peak RSS p50, MiB | Maximum, MiB | Tablet CPU, ms |
+|---|---|---|---|
+| Before | 59.9, 58.0 | 67.1, 66.7 | 232, 159 |
+| Four more rotations, once, at an idle release (f55d82a6) | 53.9, 54.2 | 63.1, 61.6 | 181, 176 |
+| The heap grows by a quarter (b2235440) | **50.4, 50.1** | **53.7, 54.2** | 166, 210 |
+
+That host's noise hides the CPU. Variants that ran at once on the same cores show no cost of the first change (243 and 245 ms), and **7 to 8% for both**
+(253 and 274; 244 and 262): a catch-up now collects about seven times instead of three. The limit was preferred, since the CPU target is far away in either case.
+
+**The limit does not hold on a starved processor.** With ten runnable threads for each core, the median was 52-53 MiB and the maximum 56-60. The likely cause is that marking takes longer, and
+what is allocated meanwhile counts as live. With as many first syncs as catch-ups on the idle VM, the maximum was 54 and 56.
+
+These ran on the loaded machine, where the chosen design has a median of 52.5 to 53 MiB.
+
+| Not kept | Result |
+|---|---|
+| No collection until the heap has grown by 14 MiB; by 11 | The first costs no CPU, but has a median of 54.5-55 and exceeds the limit in every run. The second has 53.4, and costs 5% more |
+| Memtables of 2 MiB, with 14 MiB of growth | 53.9 MiB, at most 55.7, but 324 ms against 262 |
+| One merge at a time | 1 MiB less in the median, and the same maximum |
+
+Two wrong guesses: that the linker's dead-code elimination had been defeated since the first round, and that the catch-up's own buffers were large. They keep about 6 MiB alive, and the largest has about 1.
+
 ## Not done
 
 - **glibc keeps 3 to 5 MiB of what Pebble frees,** which is the miss after a catch-up. `malloc_trim` alone returned about

@@ -104,3 +104,9 @@ removals, so it still depends on the origin for a channel that it only writes.
 **No remedy.** A tablet whose grants are wider than its depot's saw the refusal, and stayed. It now moves to its next upstream, as after
 a direct refusal. Requiring `write=*` of depots would have widened grants and rejected existing fleets. The crew's other tablets move
 too, until the refusal ends, because a notice does not say who wrote the edit.
+
+## A first sync's percent fell
+
+The report blamed `maxFirstSyncCount`, which only happens to be 65,536 too. There were two causes. The sender counted its feed only after 2 s, and until then
+reported the rest of one page as the total. It then counted 32 pages, and more only when those were sent. It now counts as soon as the feed exceeds a page, and 32 more pages with each that it sends.
+A catch-up of up to 2,048 documents is not scanned twice.

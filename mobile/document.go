@@ -26,6 +26,9 @@ func (d *Document) HasConflicts() bool { return d.document.HasConflicts }
 // HasDeleteConflict tells that one node deleted the document while another edited it.
 func (d *Document) HasDeleteConflict() bool { return d.document.HasDeleteConflict }
 
+// HasChannelConflict tells that no live leaf names the current channels of the document.
+func (d *Document) HasChannelConflict() bool { return d.document.HasChannelConflict }
+
 // CountAttachments returns the number of attachments.
 func (d *Document) CountAttachments() int { return len(d.document.Attachments) }
 

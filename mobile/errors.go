@@ -18,6 +18,7 @@ const (
 	CodeNoLink        = "no_link"
 	CodeOffline       = "offline"
 	CodeIncomplete    = "incomplete"
+	CodeNotReplicated = "not_replicated"
 	CodeNotDownloaded = "not_downloaded"
 	CodeRevoked       = "revoked"
 	CodeExpired       = "expired"
@@ -42,7 +43,7 @@ var errorCodes = []struct {
 	{context.Canceled, CodeCancelled}, {coppice.ErrClosed, CodeClosed}, {coppice.ErrInUse, CodeInUse},
 	{coppice.ErrRevoked, CodeRevoked}, {coppice.ErrExpired, CodeExpired}, {coppice.ErrUnauthorized, CodeUnauthorized},
 	{coppice.ErrDiskFull, CodeDiskFull}, {coppice.ErrCorruption, CodeCorruption}, {coppice.ErrUnavailable, CodeUnavailable},
-	{coppice.ErrIncomplete, CodeIncomplete}, {coppice.ErrNotDownloaded, CodeNotDownloaded},
+	{coppice.ErrNotReplicated, CodeNotReplicated}, {coppice.ErrIncomplete, CodeIncomplete}, {coppice.ErrNotDownloaded, CodeNotDownloaded},
 	{coppice.ErrNotReady, CodeNotReady}, {coppice.ErrNoLink, CodeNoLink}, {coppice.ErrOffline, CodeOffline},
 	{coppice.ErrNotFound, CodeNotFound}, {coppice.ErrConflict, CodeConflict}, {coppice.ErrInvalid, CodeInvalid},
 }

@@ -5,6 +5,7 @@ import "github.com/portmere/coppice"
 // Link says with which servers a database syncs. Authority holds PEM certificates, or is "" for the system's.
 type Link struct {
 	Upstreams, Channels   *StringList
+	FollowGroups          bool
 	Token, Authority      string
 	Manual, OnDemand      bool
 	AttachmentBudgetBytes int64
@@ -16,7 +17,7 @@ func NewLink() *Link { return new(Link) }
 // ParseEnrollment returns the link in an enrollment string.
 func (db *DB) ParseEnrollment(text string) (*Link, error) {
 	link, err := db.db.ParseEnrollment(text)
-	return &Link{Upstreams: &StringList{link.Upstreams}, Channels: &StringList{link.Channels}, Token: link.Token, Authority: link.Authority}, err
+	return &Link{Upstreams: &StringList{link.Upstreams}, Channels: &StringList{link.Channels}, Token: link.Token, Authority: link.Authority, FollowGroups: link.FollowGroups}, err
 }
 
 // Enroll sets the link in an enrollment string, which syncs continuously.
@@ -29,7 +30,8 @@ func (db *DB) SetLink(link *Link) error {
 	}
 	return db.db.SetLink(coppice.Link{
 		Upstreams: link.Upstreams.getItems(), Channels: link.Channels.getItems(), Token: link.Token, Authority: link.Authority, Manual: link.Manual,
-		OnDemand: link.OnDemand, AttachmentBudgetBytes: link.AttachmentBudgetBytes,
+		FollowGroups: link.FollowGroups,
+		OnDemand:     link.OnDemand, AttachmentBudgetBytes: link.AttachmentBudgetBytes,
 	})
 }
 
@@ -106,6 +108,11 @@ type UploadStatus struct{ State, Reason string }
 func (db *DB) GetUploadStatus(id string) (*UploadStatus, error) {
 	status, err := db.db.GetUploadStatus(id)
 	return &UploadStatus{string(status.State), status.Reason}, err
+}
+
+// WaitUntilReplicated blocks until two hubs durably hold the document id and its attachments. It starts no sync.
+func (db *DB) WaitUntilReplicated(id string, cancellation *Cancellation) error {
+	return db.db.WaitUntilReplicated(cancellation.getContext(), id)
 }
 
 // DiscardRefused exports a refused document to the new file exportPath, and gives up its local edits.

@@ -19,6 +19,7 @@ import (
 )
 
 const (
+	// hubCount is the number of plain hubs, and of the gateways in a pair.
 	hubCount = 2
 	// crewsPerDepot gives 40,000 tablets 300 depots.
 	crewsPerDepot = 40.0 / 3
@@ -29,10 +30,13 @@ const (
 type settings struct {
 	harness.Workspace
 	machines                                                 harness.MachineGroup
+	external                                                 harness.ExternalFleet
 	fleet                                                    workload.Fleet
 	tabletCount, documentCount, offlineEditCount             int
 	editsPerSecond, reconnectEditsPerSecond, writesPerSecond float64
 	editDuration, reconnectDuration, burstDuration, timeout  time.Duration
+	fault                                                    harness.Fault
+	faultDuration                                            time.Duration
 	losesHub                                                 bool
 	siteDirectory, profileDirectory                          string
 }
@@ -41,8 +45,9 @@ type settings struct {
 var Command = harness.Command{Name: "connected", Description: "time edits between tablets that stay connected, their reconnect, and a hub's loss", Declare: declareFlags}
 
 func declareFlags(flags *flag.FlagSet) harness.RunFunc {
-	s := new(settings)
+	s := &settings{fault: harness.FaultKill}
 	s.machines.DeclareFlags(flags)
+	s.external.DeclareFlag(flags)
 	flags.IntVar(&s.tabletCount, "tablets", 2000, "tablets, in crews of 10, with 3 depots for every 400")
 	flags.IntVar(&s.documentCount, "documents", 100, "documents of each crew")
 	flags.IntVar(&s.offlineEditCount, "offline-edits", 10, "documents that each tablet edits before it reconnects; at most a tenth of -documents")
@@ -52,7 +57,9 @@ func declareFlags(flags *flag.FlagSet) harness.RunFunc {
 	flags.DurationVar(&s.editDuration, "duration", 10*time.Second, "length of each period of edits")
 	flags.DurationVar(&s.reconnectDuration, "reconnect", 6*time.Second, "time in which all tablets reconnect")
 	flags.DurationVar(&s.burstDuration, "burst", 0, "if not 0, half of the crews then reconnect again within this time, while the others edit")
-	flags.BoolVar(&s.losesHub, "failover", true, "kill the first hub; the second then needs a file descriptor for every tablet")
+	flags.BoolVar(&s.losesHub, "failover", true, "apply -fault to the first hub; the second then needs a file descriptor for every tablet")
+	flags.Var(&s.fault, "fault", "kill, pause, slow-disk (2 s per fsync, through strace) or starve (5 ms of every 100)")
+	flags.DurationVar(&s.faultDuration, "fault-duration", 3*time.Second, "time from the fault in which edits count toward the failover; at most -duration")
 	flags.DurationVar(&s.timeout, "timeout", 5*time.Minute, "time after which a tablet that has not caught up fails the run")
 	flags.Uint64Var(&s.fleet.Seed, "seed", 1, "seed of the workload")
 	flags.StringVar(&s.siteDirectory, "site-directory", "", "parent of the data of tablets and depots, to keep it off the hubs' disk (default: -directory)")
@@ -67,7 +74,10 @@ func (s *settings) buildFleet() error {
 	}
 	f := &s.fleet
 	f.HubCount, f.CrewCount, f.MeanDocumentCount = hubCount, s.tabletCount/workload.TabletsPerCrew, max(s.documentCount, minGeneratedCount)
-	f.DepotCount, f.HasEqualCrews, f.Unchanged = max(hubCount, int(float64(f.CrewCount)/crewsPerDepot+0.5)), true, true
+	if s.external.IsUsed() {
+		f.HubCount, f.HasGateways, s.machines.HasExternalServers, s.losesHub = len(s.external.Manifest.Hubs), true, true, false
+	}
+	f.DepotCount, f.HasEqualCrews, f.Unchanged = max(f.HubCount, int(float64(f.CrewCount)/crewsPerDepot+0.5)), true, true
 	return f.Validate()
 }
 

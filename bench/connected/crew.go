@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/bench/harness"
+	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/workload"
@@ -45,19 +46,31 @@ type trackedEdit struct {
 	// latencies receives a sample for each tablet that has its bit in audience.
 	latencies *samples
 	audience  uint16
+	// writerHub is the index of the hub that the writer prefers.
+	writerHub int
 }
 
 // samples collects durations from many goroutines.
 type samples struct {
 	mutex     sync.Mutex
 	durations []time.Duration
+	// details has an element for each of durations.
+	details []sampleDetail
 }
 
-func (s *samples) addSince(startTime time.Time) {
+type sampleDetail struct {
+	StartUnixSeconds int64
+	// Path says, for a delivery, whether both tablets prefer the same server.
+	Path string
+}
+
+func (s *samples) addSince(startTime time.Time) { s.addDelivery(startTime, "") }
+
+func (s *samples) addDelivery(startTime time.Time, path string) {
 	duration := time.Since(startTime)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.durations = append(s.durations, duration)
+	s.durations, s.details = append(s.durations, duration), append(s.details, sampleDetail{startTime.Unix(), path})
 }
 
 func newCrew(s *settings, index int, pendingCount *atomic.Int64) *crew {
@@ -81,7 +94,7 @@ func (c *crew) getWriter(documentIndex int) *replica {
 // dueTime to each other tablet that has caught up.
 func (c *crew) writeEdit(documentIndex int, dueTime time.Time, latencies *samples) error {
 	document, writer := &c.documents[documentIndex], c.getWriter(documentIndex)
-	edit := trackedEdit{dueTime: dueTime, latencies: latencies}
+	edit := trackedEdit{dueTime: dueTime, latencies: latencies, writerHub: writer.firstHub}
 	for slot, tablet := range c.replicas[:depotSlot] {
 		if latencies != nil && tablet != writer && tablet.hasCaughtUp.Load() {
 			edit.audience |= 1 << slot
@@ -98,6 +111,8 @@ func (c *crew) writeEdit(documentIndex int, dueTime time.Time, latencies *sample
 	if err != nil {
 		return err
 	}
+	writer.editSequence.Store(writer.handle.Database().DurableSequence())
+	notify.Send(writer.edits)
 	document.revision = results[0].Revision
 	return results[0].Err
 }
@@ -108,7 +123,11 @@ func (c *crew) recordStored(document *trackedDocument, slot int, generation uint
 	defer document.mutex.Unlock()
 	for stored := &document.storedGenerations[slot]; *stored < min(generation, uint32(len(document.edits))); *stored++ {
 		if edit := &document.edits[*stored]; edit.audience&(1<<slot) != 0 {
-			edit.latencies.addSince(edit.dueTime)
+			path := "within a region"
+			if c.replicas[slot].firstHub != edit.writerHub {
+				path = "between regions"
+			}
+			edit.latencies.addDelivery(edit.dueTime, path)
 		}
 		c.pendingCount.Add(-1)
 	}

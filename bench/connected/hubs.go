@@ -1,7 +1,6 @@
 package connected
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -9,8 +8,8 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -21,14 +20,20 @@ import (
 
 // hubs reaches both hubs, and owns the processes of those on this machine.
 type hubs struct {
-	nodes     []*harness.Node
-	secrets   harness.Secrets
-	cluster   *cluster.Cluster
-	processes [hubCount]*cluster.Node
+	// nodes are the servers that replicas sync with. If those are gateways, shardHubs are the hubs behind them.
+	nodes, shardHubs []*harness.Node
+	secrets          harness.Secrets
+	cluster          *cluster.Cluster
+	processes        [hubCount]*cluster.Node
 }
 
 // start gives a hub on its own machine the port after that of the machine's address.
 func (h *hubs) start(ctx context.Context, s *settings) (err error) {
+	if s.external.IsUsed() {
+		deployment, err := s.external.Manifest.Connect(s.fleet, s.external.Secrets)
+		h.nodes, h.shardHubs, h.secrets = deployment.Hubs, deployment.ShardHubs, s.external.Secrets
+		return err
+	}
 	var hosts, addresses []string
 	for _, address := range s.machines.Addresses {
 		host, portText, splitError := net.SplitHostPort(address)
@@ -70,6 +75,12 @@ func (h *hubs) start(ctx context.Context, s *settings) (err error) {
 	return h.cluster.Start(ctx)
 }
 
+// listServers returns the hubs and any gateways.
+func (h *hubs) listServers() []*harness.Node { return slices.Concat(h.shardHubs, h.nodes) }
+
+// listHubPair returns a hub of each region.
+func (h *hubs) listHubPair() []*harness.Node { return h.listServers()[:hubCount] }
+
 func (h *hubs) close() error {
 	if h.cluster == nil {
 		return nil
@@ -80,19 +91,19 @@ func (h *hubs) close() error {
 // hubMetrics maps the names in GET /metrics to their values.
 type hubMetrics map[string]float64
 
-// readMetrics returns the sums over nodes.
+// readMetrics returns the sums over nodes. It waits for the return of a node that is down.
 func readMetrics(ctx context.Context, nodes []*harness.Node) (hubMetrics, error) {
+	const timeout = 5 * time.Minute
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
 	metrics := hubMetrics{}
 	for _, node := range nodes {
-		text, err := node.Send(ctx, http.MethodGet, "/metrics", nil)
-		if err != nil {
+		var values map[string]float64
+		if err := cluster.WaitUntil(ctx, func() (err error) { values, err = node.ReadMetrics(ctx); return err }); err != nil {
 			return nil, err
 		}
-		for line := range bytes.Lines(text) {
-			name, valueText, _ := strings.Cut(strings.TrimSpace(string(line)), " ")
-			if value, err := strconv.ParseFloat(valueText, 64); err == nil {
-				metrics[name] += value
-			}
+		for name, value := range values {
+			metrics[name] += value
 		}
 	}
 	return metrics, nil

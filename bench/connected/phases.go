@@ -45,14 +45,16 @@ func (r *run) runPhases(ctx context.Context) error {
 		func(ctx context.Context) error {
 			return r.measureReconnect(ctx, "reconnect", r.sites.crews, r.reconnectDuration)
 		},
-		func(ctx context.Context) error { return r.measureEdits(ctx, "connected", r.hubs.nodes) },
+		// Meanwhile the replicas open their standby connections, and sync once with those hubs.
+		func(ctx context.Context) error { return r.measureEdits(ctx, "settling", r.hubs.listServers()) },
+		func(ctx context.Context) error { return r.measureEdits(ctx, "connected", r.hubs.listServers()) },
 		r.measureMemory,
 	}
 	if r.burstDuration > 0 || r.losesHub {
 		phases = append(phases, func(ctx context.Context) error { return r.connectUntimed(ctx, r.reconnectDuration/4) }, r.measureBurst)
 	}
 	if r.losesHub {
-		phases = append(phases, r.measureFailover, func(ctx context.Context) error { return r.measureEdits(ctx, "one-hub", r.hubs.nodes[1:]) }, r.restartHub)
+		phases = append(phases, r.measureFailover)
 	}
 	for _, runPhase := range append(phases, r.verifyAll) {
 		if err := runPhase(ctx); err != nil {
@@ -89,9 +91,38 @@ func (r *run) connectUntimed(ctx context.Context, duration time.Duration) error 
 // printLatencies prints the percentiles of all machines' durations.
 func (r *run) printLatencies(label string, durations []time.Duration) error {
 	parts, err := harness.ExchangeValues(&r.machines, durations)
-	all := slices.Concat(parts...)
+	r.printPercentiles(label, slices.Concat(parts...))
+	return err
+}
+
+func (r *run) printPercentiles(label string, all []time.Duration) {
 	r.machines.Printf("%-26s p50 %.1f, p90 %.1f, p99 %.1f, max %.1f ms of %d\n", label, harness.ComputeMilliseconds(all, 50),
 		harness.ComputeMilliseconds(all, 90), harness.ComputeMilliseconds(all, 99), harness.ComputeMilliseconds(all, 100), len(all))
+}
+
+// printTimeline divides all machines' samples by their path, and by their start, which shows the effect of a fault of external servers.
+func (r *run) printTimeline(name string, s *samples) error {
+	if !r.external.IsUsed() {
+		return nil
+	}
+	const intervalSeconds = 2
+	type part struct {
+		Durations []time.Duration
+		Details   []sampleDetail
+	}
+	parts, err := harness.ExchangeValues(&r.machines, part{s.durations, s.details})
+	byLabel := map[string][]time.Duration{}
+	for _, part := range parts {
+		for index, detail := range part.Details {
+			for _, label := range []string{detail.Path, fmt.Sprintf("from %d", detail.StartUnixSeconds/intervalSeconds*intervalSeconds)} {
+				byLabel[label] = append(byLabel[label], part.Durations[index])
+			}
+		}
+	}
+	delete(byLabel, "")
+	for _, label := range slices.Sorted(maps.Keys(byLabel)) {
+		r.printPercentiles("  "+name+" "+label, byLabel[label])
+	}
 	return err
 }
 
@@ -109,6 +140,9 @@ func (r *run) runEdits(ctx context.Context, name string, hubs []*harness.Node, e
 		profile.Go(func() error { return hubs[0].SaveCPUProfile(ctx, duration, filepath.Join(r.profileDirectory, name)) })
 	}
 	latencies, startTime := new(samples), time.Now()
+	if r.external.IsUsed() {
+		r.machines.Printf("%-26s at Unix time %d\n", name+": starts", startTime.Unix())
+	}
 	editCount, err := r.sites.editUntil(ctx, editsPerSecond, func() bool {
 		return time.Since(startTime) > duration+r.timeout || time.Since(startTime) >= duration && isDone()
 	}, latencies)
@@ -121,7 +155,7 @@ func (r *run) runEdits(ctx context.Context, name string, hubs []*harness.Node, e
 		totalCount += float64(count)
 	}
 	final, metricsError := readMetrics(ctx, hubs)
-	if err := errors.Join(err, metricsError, profile.Wait(), r.printLatencies(name+": edit to tablet", latencies.durations)); err != nil {
+	if err := errors.Join(err, metricsError, profile.Wait(), r.printLatencies(name+": edit to tablet", latencies.durations), r.printTimeline(name, latencies)); err != nil {
 		return err
 	}
 	spent, count := final.subtract(initial), float64(len(hubs))
@@ -180,7 +214,7 @@ func (r *run) measureReconnect(ctx context.Context, name string, crews []*crew, 
 	}
 	var writers errgroup.Group
 	var writeLatencies [hubCount][]time.Duration
-	for index, hub := range r.hubs.nodes {
+	for index, hub := range r.hubs.listHubPair() {
 		if r.machines.Index == len(r.machines.Addresses)-1 || r.machines.IsSingle() {
 			writers.Go(func() (err error) {
 				writeLatencies[index], err = writeInteractively(ctx, r.settings, hub, duration)
@@ -190,15 +224,15 @@ func (r *run) measureReconnect(ctx context.Context, name string, crews []*crew, 
 	}
 	catchUps := new(samples)
 	r.sites.connectAll(ctx, duration, catchUps)
-	err := r.runEdits(ctx, name, r.hubs.nodes, r.reconnectEditsPerSecond, duration, func() bool { return r.sites.hasEveryoneCaughtUp(0) })
+	err := r.runEdits(ctx, name, r.hubs.listServers(), r.reconnectEditsPerSecond, duration, func() bool { return r.sites.hasEveryoneCaughtUp(0) })
 	if err := errors.Join(err, writers.Wait()); err != nil {
 		return err
 	}
-	return errors.Join(r.printLatencies(name+": catch-up", catchUps.durations), r.printLatencies(name+": PUT", slices.Concat(writeLatencies[:]...)))
+	return errors.Join(r.printLatencies(name+": catch-up", catchUps.durations), r.printTimeline(name+": catch-up", catchUps), r.printLatencies(name+": PUT", slices.Concat(writeLatencies[:]...)))
 }
 
-// measureFailover kills the first hub. The edits that only it has received wait on their tablets.
-func (r *run) measureFailover(ctx context.Context) error {
+// measureFailover applies the fault to the first hub, and repairs it. The edits that only it has received wait on their tablets.
+func (r *run) measureFailover(ctx context.Context) (err error) {
 	// Servers ask for a wider spread of the failover in their next heartbeats.
 	if err := errors.Join(harness.Sleep(ctx, r.editDuration), r.machines.WaitForAll()); err != nil {
 		return err
@@ -206,24 +240,22 @@ func (r *run) measureFailover(ctx context.Context) error {
 	moved := &failovers{lossTime: time.Now()}
 	r.sites.failovers.Store(moved)
 	if process := r.hubs.processes[0]; process != nil {
-		if err := process.Kill(); err != nil {
-			return err
+		repair, injectionError := r.fault.Inject(ctx, process)
+		if injectionError != nil {
+			return injectionError
 		}
+		defer func() { err = errors.Join(err, repair()) }()
 	}
-	if err := r.runEdits(ctx, "failover", r.hubs.nodes[1:], r.editsPerSecond, time.Second, func() bool { return r.sites.hasEveryoneCaughtUp(1) }); err != nil {
+	if err := r.runEdits(ctx, "failover", r.hubs.nodes[1:], r.editsPerSecond, min(r.faultDuration, r.editDuration), func() bool { return true }); err != nil {
+		return err
+	}
+	if err := r.measureEdits(ctx, "one-hub", r.hubs.nodes[1:]); err != nil {
 		return err
 	}
 	r.sites.failovers.Store(nil)
 	moved.mutex.Lock()
 	defer moved.mutex.Unlock()
 	return r.printLatencies("failover: caught up after", moved.durations)
-}
-
-func (r *run) restartHub(ctx context.Context) error {
-	if process := r.hubs.processes[0]; process != nil {
-		return process.Start(ctx)
-	}
-	return nil
 }
 
 // verifyAll gives the restarted hub until the timeout to catch up with each crew.
@@ -236,11 +268,11 @@ func (r *run) verifyAll(ctx context.Context) error {
 	waiting, cancel := context.WithTimeout(ctx, r.timeout)
 	defer cancel()
 	err := harness.RunParallel(ctx, r.sites.crews, func(ctx context.Context, c *crew) error {
-		deployment := harness.Deployment{Fleet: r.fleet, Hubs: r.hubs.nodes, Crews: []int{c.Index}}
+		deployment := harness.Deployment{Fleet: r.fleet, Hubs: r.hubs.nodes, ShardHubs: r.hubs.shardHubs, Crews: []int{c.Index}}
 		if err := cluster.WaitUntil(waiting, func() error { return deployment.WaitUntilServersConverge(waiting) }); err != nil {
 			return err
 		}
-		found, err := c.verifyReplicas(ctx, r.hubs.nodes)
+		found, err := c.verifyReplicas(ctx, deployment.ListReplicas(c.Index))
 		mutex.Lock()
 		defer mutex.Unlock()
 		findings.Add(found)

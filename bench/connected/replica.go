@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/bench/harness"
+	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/replicate"
@@ -30,7 +31,9 @@ type replica struct {
 	// stopLink returns once runLink has. It is nil while that is not running.
 	stopLink func() error
 
-	uploadedSequence atomic.Uint64
+	// edits is replicate.Wakeups.Edits, and editSequence is at least the sequence of the latest edit.
+	edits                          chan struct{}
+	editSequence, uploadedSequence atomic.Uint64
 	// hasCaughtUp lasts from the first catch-up of runLink until that returns.
 	hasCaughtUp atomic.Bool
 	// settledHub is the hub of the latest session that has caught up.
@@ -45,9 +48,16 @@ func (r *replica) runLink(ctx context.Context, h *hubs, onCaughtUp func(), onFai
 		return err
 	}
 	httpClient, database := remote.NewSyncClient(tlsConfig), r.handle.Database()
-	client := &replicate.Client{Engine: r.engine, OnFailure: onFailure, MaxBackoff: 30 * time.Second, Random: rand.New(rand.NewPCG(database.CurrentEpoch().ID, 0))}
+	client := &replicate.Client{Engine: r.engine, Wakeups: replicate.Wakeups{Edits: r.edits}, MaxBackoff: 30 * time.Second, Random: rand.New(rand.NewPCG(database.CurrentEpoch().ID, 0))}
+	client.OnFailure = func(err error) {
+		onFailure(err)
+		// As on a node, an edit that a session has left behind ends one delay.
+		if sequence := r.editSequence.Swap(0); sequence > r.uploadedSequence.Load() {
+			notify.Send(r.edits)
+		}
+	}
 	for offset := range hubCount {
-		hub := h.nodes[(r.firstHub+offset)%hubCount]
+		hub := h.nodes[r.firstHub^offset]
 		client.Servers = append(client.Servers, replicate.Server{Name: hub.Name, Connect: func(ctx context.Context) (transport.Connection, error) {
 			return transport.ConnectWebSocket(ctx, httpClient, hub.URL(), harness.DatabaseName, http.Header{"Authorization": {"Bearer " + r.token}})
 		}})
@@ -55,7 +65,7 @@ func (r *replica) runLink(ctx context.Context, h *hubs, onCaughtUp func(), onFai
 	client.Prepare = func(server replicate.Server) (replicate.ClientOptions, error) {
 		hubIndex, isReported := r.firstHub, false
 		if server.Name != client.Servers[0].Name {
-			hubIndex = (r.firstHub + 1) % hubCount
+			hubIndex = r.firstHub ^ 1
 		}
 		options := r.buildOptions()
 		options.OnProgress = func(progress replicate.Progress) {
@@ -67,6 +77,14 @@ func (r *replica) runLink(ctx context.Context, h *hubs, onCaughtUp func(), onFai
 			}
 		}
 		return options, nil
+	}
+	client.NewStandbyClient = func(index int) *replicate.Client {
+		prepare := func(replicate.Server) (replicate.ClientOptions, error) {
+			options := r.buildOptions()
+			options.Continuous = false
+			return options, nil
+		}
+		return &replicate.Client{Engine: r.engine, Servers: client.Servers[index : index+1], Prepare: prepare, MaxBackoff: time.Second, Random: rand.New(rand.NewPCG(database.CurrentEpoch().ID, 1))}
 	}
 	if err := client.RunContinuously(ctx); ctx.Err() == nil {
 		return err

@@ -62,7 +62,7 @@ func (s *sites) open(ctx context.Context, settings *settings, h *hubs) error {
 		}
 	}
 	for batch := range slices.Chunk(credentials, credentialBatchSize) {
-		tokens, err := harness.IssueTokens(ctx, h.nodes[0], batch)
+		tokens, err := harness.IssueTokens(ctx, h.listHubPair()[0], batch)
 		if err != nil {
 			return err
 		}
@@ -90,12 +90,16 @@ func (s *sites) addSite(depotIndex int) (credentials []harness.Credential) {
 		s.crews, depot.crews, depot.channels, c.replicas[depotSlot] = append(s.crews, c), append(depot.crews, c), append(depot.channels, c.Channels[0]), depot
 		for slot := range workload.TabletsPerCrew {
 			name := harness.FormatTabletName(crewIndex*workload.TabletsPerCrew + slot)
-			c.replicas[slot] = &replica{name: name, role: "tablet", slot: slot, firstHub: hub, channels: c.Channels[:1], crews: []*crew{c}}
+			c.replicas[slot] = &replica{name: name, role: "tablet", edits: make(chan struct{}, 1), slot: slot, firstHub: hub, channels: c.Channels[:1], crews: []*crew{c}}
 			s.replicas, credentials = append(s.replicas, c.replicas[slot]), append(credentials, harness.NewCredential(name, "tablet", c.Channels[:1], c.Channels))
 		}
-		c.replicas[crewIndex%workload.TabletsPerCrew].firstHub = (hub + 1) % hubCount
+		c.replicas[crewIndex%workload.TabletsPerCrew].firstHub = hub ^ 1
 	}
-	return append(credentials, harness.NewCredential(depot.name, "depot", depot.channels, []string{"*"}))
+	credentials = append(credentials, harness.NewCredential(depot.name, "depot", depot.channels, []string{"*"}))
+	for index := 0; s.external.IsUsed() && index < len(credentials); index++ {
+		credentials[index].Groups = s.external.Manifest.Hubs[hub].Groups
+	}
+	return credentials
 }
 
 func (s *sites) createDatabases(ctx context.Context) error {

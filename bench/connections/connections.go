@@ -106,7 +106,7 @@ func (s *settings) issueCredentials(ctx context.Context, hub *harness.Node, plan
 
 func (s *settings) measureBurst(ctx context.Context, deployment *harness.Deployment, probe *client.Client, plan tabletPlan) error {
 	hub := deployment.Hubs[0]
-	writer, writerError := harness.NewInteractiveWriter(ctx, deployment.Fleet, hub, 0)
+	writer, writerError := harness.NewInteractiveWriter(ctx, deployment.Fleet, hub, 0, func(int) bool { return true })
 	executable, executableError := os.Executable()
 	encodedPlan, encodingError := json.Marshal(plan)
 	if err := errors.Join(writerError, executableError, encodingError); err != nil {

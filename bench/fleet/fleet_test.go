@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -112,9 +113,11 @@ func TestAllPhasesOnLoopback(t *testing.T) {
 		for _, directory := range directories {
 			path := directory + line + ".json"
 			resultPaths = append(resultPaths, path)
-			group.Go(func() {
-				run(ctx, append([]string{arguments[0], "-directory", directory, "-output", path}, arguments[1:]...)...)
-			})
+			command := append([]string{arguments[0], "-directory", directory, "-output", path}, arguments[1:]...)
+			if line == "storm -cohort 0" && runtime.GOOS == "linux" {
+				command = append(command, "-profile", directory)
+			}
+			group.Go(func() { run(ctx, command...) })
 		}
 		group.Wait()
 		if t.Failed() {
@@ -144,5 +147,25 @@ func TestAllPhasesOnLoopback(t *testing.T) {
 	// The verifications read 4, 4 and 20 tablets, each 3 servers for 2 crews, and then the rebuilt hub.
 	if len(merged.CatchUps) != 8 || merged.Findings.ReplicaCount != 4+4+20+3*3*2+2 {
 		t.Errorf("%d catch-ups and %d verified replicas, expected 8 and 48", len(merged.CatchUps), merged.Findings.ReplicaCount)
+	}
+	if runtime.GOOS == "linux" {
+		checkProfiles(t, directories[1:4], merged) // The first hub has lost its directory.
+	}
+}
+
+func checkProfiles(t *testing.T, directories []string, merged harness.Report) {
+	t.Helper()
+	for _, directory := range directories {
+		var samples []machineSample
+		if err := harness.LoadJSON(filepath.Join(directory, "machine.json"), &samples); err != nil || len(samples) < 2 || samples[0].CPU.User == 0 {
+			t.Errorf("%s has samples %+v and error %v, expected two or more with processor time", directory, samples, err)
+		}
+	}
+	for _, catchUp := range merged.CatchUps {
+		b := catchUp.Breakdown
+		isMeasured := b.HandshakeSeconds > 0 && b.HandshakeSeconds <= b.PullSeconds && b.PullSeconds <= catchUp.LatencySeconds
+		if isPolled := catchUp.Tablet == 0; isMeasured != isPolled {
+			t.Errorf("tablet %d has breakdown %+v in %v s, expected phases in order: %t", catchUp.Tablet, b, catchUp.LatencySeconds, isPolled)
+		}
 	}
 }

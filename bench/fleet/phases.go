@@ -27,11 +27,11 @@ func declareLoad(*flag.FlagSet) phase {
 
 func declarePrepare(*flag.FlagSet) phase {
 	return func(ctx context.Context, s *share) (harness.Report, error) {
-		err := s.deployment.PrepareTablets(ctx, func(tablet workload.Tablet) bool { return tablet.Index%cohortCount == s.Topology.DepotCohort })
+		err := s.deployment.PrepareTablets(ctx, 0, func(tablet workload.Tablet) bool { return tablet.Index%cohortCount == s.Topology.DepotCohort })
 		if err != nil {
 			return harness.Report{}, err
 		}
-		return harness.Report{}, s.deployment.WriteServerEdits(ctx)
+		return harness.Report{}, s.deployment.WriteServerEdits(ctx, 0)
 	}
 }
 
@@ -64,12 +64,12 @@ func declareStorm(flags *flag.FlagSet) phase {
 	tail := flags.Duration("tail", 3*time.Second, "how long hubs continue to work and measure after the last arrival")
 	flags.Float64Var(&hubLoad.WritesPerSecond, "writes", 50, "interactive writes per second on each hub")
 	flags.BoolVar(&hubLoad.IsCompacting, "compact", true, "compact the hubs throughout")
-	profileDirectory := flags.String("profile", "", "save the hub's CPU profile in this `directory`")
+	profileDirectory := flags.String("profile", "", "poll the phases of every fourth catch-up, and save the kernel's counters and the hub's CPU profile in this `directory`")
 	return func(ctx context.Context, s *share) (harness.Report, error) {
 		if s.Hub != notSelected {
 			return s.runHubLoad(ctx, hubLoad, *startSeconds, options.Duration+*tail, *profileDirectory)
 		}
-		options.IsThroughDepot = *cohort == s.Topology.DepotCohort
+		options.IsThroughDepot, options.HasBreakdowns = *cohort == s.Topology.DepotCohort, *profileDirectory != ""
 		options.Tablets = slices.DeleteFunc(s.deployment.ListTablets(s.deployment.Crews...), func(tablet workload.Tablet) bool {
 			return tablet.Index%cohortCount != *cohort
 		})
@@ -84,7 +84,14 @@ func declareStorm(flags *flag.FlagSet) phase {
 		if err != nil {
 			return harness.Report{}, err
 		}
-		return storm.Run(ctx, start, func() {}), nil
+		running, cancel := context.WithCancel(ctx)
+		defer cancel()
+		var profiling errgroup.Group
+		if *profileDirectory != "" {
+			profiling.Go(func() error { return saveMachineSamples(running, start, 0, *profileDirectory) })
+		}
+		report := storm.Run(ctx, start, cancel)
+		return report, profiling.Wait()
 	}
 }
 
@@ -102,18 +109,20 @@ func waitUntilStart(ctx context.Context, startSeconds int64) (start time.Time, e
 
 func (s *share) runHubLoad(ctx context.Context, options harness.HubLoadOptions, startSeconds int64, duration time.Duration, profileDirectory string) (harness.Report, error) {
 	load, err := s.deployment.PrepareHubLoad(ctx, s.Hub, options)
-	if err == nil {
-		_, err = waitUntilStart(ctx, startSeconds)
-	}
 	if err != nil {
 		return harness.Report{}, err
 	}
-	var profiling errgroup.Group
-	if profileDirectory != "" {
-		profiling.Go(func() error { return s.deployment.Hubs[s.Hub].SaveCPUProfile(ctx, duration, profileDirectory) })
+	start, err := waitUntilStart(ctx, startSeconds)
+	if err != nil {
+		return harness.Report{}, err
 	}
 	period, cancel := context.WithTimeout(ctx, duration)
 	defer cancel()
+	var profiling errgroup.Group
+	if hub := s.deployment.Hubs[s.Hub]; profileDirectory != "" {
+		profiling.Go(func() error { return hub.SaveCPUProfile(ctx, duration, profileDirectory) })
+		profiling.Go(func() error { return saveMachineSamples(period, start, hub.ProcessID, profileDirectory) })
+	}
 	report := load.Run(ctx, period)
 	report.Findings, err = load.Verify(ctx)
 	return report, errors.Join(err, profiling.Wait())

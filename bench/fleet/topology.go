@@ -55,7 +55,7 @@ func declarePlan(flags *flag.FlagSet) func(context.Context) error {
 	flags.IntVar(&t.Fleet.MeanDocumentCount, "documents", 3000, "mean documents per crew")
 	flags.StringVar((*string)(&t.Fleet.Edits), "edits", string(workload.MemberEdits), "what an edit changes: members, one-member or rewrite, whose set-up is fastest")
 	flags.Uint64Var(&t.Fleet.Seed, "seed", 1, "seed of the workload")
-	flags.IntVar(&t.DepotCohort, "depot-cohort", 1, "the cohort, 0 to 4, that reconnects to its depots")
+	flags.IntVar(&t.DepotCohort, "depot-cohort", 1, "the cohort, 0 to 4, that reconnects to its depots, or -1 for none")
 	return func(context.Context) error {
 		t.HubAddresses = strings.Split(*hubs, ",")
 		t.Fleet.HubCount, t.Fleet.CrewCount = len(t.HubAddresses), *tabletCount/workload.TabletsPerCrew

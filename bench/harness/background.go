@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -30,7 +31,7 @@ type HubLoad struct {
 
 // PrepareHubLoad reads what the hub's interactive writer needs.
 func (d *Deployment) PrepareHubLoad(ctx context.Context, hubIndex int, options HubLoadOptions) (*HubLoad, error) {
-	writer, err := NewInteractiveWriter(ctx, d.Fleet, d.Hubs[hubIndex], hubIndex)
+	writer, err := NewInteractiveWriter(ctx, d.Fleet, d.Hubs[hubIndex], hubIndex, func(crew int) bool { return slices.Contains(d.listHubs(crew), d.Hubs[hubIndex]) })
 	return &HubLoad{hub: d.Hubs[hubIndex], crewCount: d.Fleet.CrewCount, options: options, writer: writer}, err
 }
 

@@ -19,6 +19,8 @@ type Deployment struct {
 	Fleet workload.Fleet
 	Crews []int
 	Hubs  []*Node
+	// ShardHubs is nil unless Hubs are gateways. In both, elements 2i and 2i+1 are a pair, with one in each region.
+	ShardHubs []*Node
 	// Depots and Tablets are keyed by their index in Fleet.
 	Depots  map[int]*Node
 	Tablets map[int]Tablet
@@ -61,30 +63,40 @@ func (d *Deployment) ListTablets(crews ...int) []workload.Tablet {
 // listServers returns the servers that hold the crew, nearest first: its depot if it has one, the
 // hub of its region, then the other hubs.
 func (d *Deployment) listServers(crew int) []*Node {
-	hub := d.Fleet.GetCrewHub(crew)
-	servers := slices.Concat(d.Hubs[hub:], d.Hubs[:hub])
+	servers := d.listHubs(crew)
 	if depot := d.Depots[d.Fleet.GetDepot(crew)]; depot != nil {
 		return append([]*Node{depot}, servers...)
 	}
 	return servers
 }
 
+func (d *Deployment) listHubs(crew int) []*Node {
+	hub := d.Fleet.GetCrewHub(crew)
+	if d.ShardHubs != nil {
+		return []*Node{d.Hubs[hub], d.Hubs[hub^1]}
+	}
+	return slices.Concat(d.Hubs[hub:], d.Hubs[:hub])
+}
+
 // listUpstreams returns the servers that a tablet tries in a storm, in order.
 func (d *Deployment) listUpstreams(crew int, isThroughDepot bool) []*Node {
-	servers := d.listServers(crew)
 	if isThroughDepot {
-		return servers
+		return d.listServers(crew)
 	}
-	return servers[len(servers)-len(d.Hubs):]
+	return d.listHubs(crew)
 }
 
 // LoadDocuments writes each crew's initial revisions and waits until every server holds them.
 func (d *Deployment) LoadDocuments(ctx context.Context) error {
-	return d.writeAndConverge(ctx, workload.AuthorLoad)
+	return d.writeAndConverge(ctx, func(crew *workload.Crew) []workload.Edit {
+		return crew.ListEdits(workload.Author{Kind: workload.AuthorLoad})
+	})
 }
 
-func (d *Deployment) writeAndConverge(ctx context.Context, kind workload.AuthorKind) error {
-	err := d.visitCrews(ctx, func(ctx context.Context, crew *workload.Crew) error { return d.writeAtServers(ctx, crew, kind) })
+func (d *Deployment) writeAndConverge(ctx context.Context, listEdits func(*workload.Crew) []workload.Edit) error {
+	err := d.visitCrews(ctx, func(ctx context.Context, crew *workload.Crew) error {
+		return d.writeAtServers(ctx, crew, listEdits(crew))
+	})
 	if err != nil {
 		return err
 	}
@@ -92,11 +104,15 @@ func (d *Deployment) writeAndConverge(ctx context.Context, kind workload.AuthorK
 }
 
 // writeAtServers writes the revisions of AuthorLoad or AuthorServer at the crew's nearest server.
+// The load of a sharded fleet goes to the hubs, because a gateway may not have subscribed to the crew yet.
 // CouchDB hubs are each given the same replicated revisions, which is faster than their replication.
-func (d *Deployment) writeAtServers(ctx context.Context, crew *workload.Crew, kind workload.AuthorKind) error {
+func (d *Deployment) writeAtServers(ctx context.Context, crew *workload.Crew, edits []workload.Edit) error {
 	var ordinary, replicated []workload.Edit
 	servers := d.listServers(crew.Index)
-	for _, edit := range crew.ListEdits(workload.Author{Kind: kind}) {
+	if d.ShardHubs != nil && len(edits) > 0 && edits[0].Author.Kind == workload.AuthorLoad {
+		servers = d.listRegionHubs(crew.Index)
+	}
+	for _, edit := range edits {
 		if edit.Document.IsReplicated || servers[0].HasDatabasePerCrew {
 			replicated = append(replicated, edit)
 		} else {
@@ -124,7 +140,7 @@ func (d *Deployment) WritePartitionEdits(ctx context.Context, hub int) error {
 // WaitUntilServersConverge returns when all servers of each crew list the same leaves.
 func (d *Deployment) WaitUntilServersConverge(ctx context.Context) error {
 	return RunParallel(ctx, d.Crews, func(ctx context.Context, crew int) error {
-		servers := d.listServers(crew)
+		servers := d.ListReplicas(crew)
 		for index := 1; index < len(servers); index++ {
 			hasWaited, err := waitForDifference(ctx, crew, servers[0], servers[index])
 			if err != nil {
@@ -165,15 +181,15 @@ func waitForDifference(ctx context.Context, crew int, first, second *Node) (hasW
 	}
 }
 
-// WriteServerEdits makes the edits that the tablets miss, and waits until every server holds them.
-func (d *Deployment) WriteServerEdits(ctx context.Context) error {
-	return d.writeAndConverge(ctx, workload.AuthorServer)
+// WriteServerEdits makes the server's edits of period, and waits until every server holds them.
+func (d *Deployment) WriteServerEdits(ctx context.Context, period int) error {
+	return d.writeAndConverge(ctx, func(crew *workload.Crew) []workload.Edit { return crew.ListServerEdits(period) })
 }
 
-// PrepareTablets gives each tablet but the new ones its first sync and its offline edits.
-func (d *Deployment) PrepareTablets(ctx context.Context, isThroughDepot func(workload.Tablet) bool) error {
+// PrepareTablets gives each tablet that goes offline in period, unless it is new, its first sync and its offline edits.
+func (d *Deployment) PrepareTablets(ctx context.Context, period int, isThroughDepot func(workload.Tablet) bool) error {
 	return RunParallel(ctx, d.ListTablets(d.Crews...), func(ctx context.Context, tablet workload.Tablet) error {
-		if tablet.IsNew {
+		if tablet.IsNew || tablet.OfflinePeriod != period {
 			return nil
 		}
 		crew := d.Fleet.BuildCrew(tablet.Crew)

@@ -41,6 +41,16 @@ func (r *Report) formatCatchUps(text io.Writer) {
 			printLine(text, "  "+string(class), "%s; %s", formatPercentiles(listLatencies(catchUps)), formatMeanTraffic(catchUps))
 		}
 	}
+	var firstOrderLatencies []float64
+	for _, catchUp := range r.CatchUps {
+		if catchUp.FirstOrdersSeconds > 0 {
+			firstOrderLatencies = append(firstOrderLatencies, catchUp.FirstOrdersSeconds)
+		}
+	}
+	if len(firstOrderLatencies) > 0 {
+		printLine(text, fmt.Sprintf("  first %d orders", firstOrderCount), "%s", formatPercentiles(firstOrderLatencies))
+	}
+	r.formatBreakdowns(text)
 	r.formatLinks(text)
 	if len(r.ListLatencies(ClassPhotos)) > 0 {
 		var latencies []float64
@@ -64,7 +74,9 @@ func (r *Report) formatCatchUps(text io.Writer) {
 		printLine(text, "depots", "%.2f ms CPU per catch-up, RSS %d MiB in all", 1000*r.Depots.CPUSeconds/count, r.Depots.ResidentBytes>>20)
 	}
 	if r.Tablets.ResidentBytes > 0 {
-		printLine(text, "tablets", "%.2f ms CPU per catch-up, mean RSS %.1f MiB", 1000*r.Tablets.CPUSeconds/count, float64(r.Tablets.ResidentBytes)/count/(1<<20))
+		printLine(text, "tablets", "%.2f ms CPU per catch-up, mean RSS %.1f MiB, peak RSS p50 %.1f and max %.1f MiB",
+			1000*r.Tablets.CPUSeconds/count, float64(r.Tablets.ResidentBytes)/count/(1<<20),
+			ComputePercentile(r.TabletPeakBytes, 50)/(1<<20), ComputePercentile(r.TabletPeakBytes, 100)/(1<<20))
 	}
 	r.formatConcurrentWrites(text, endSeconds)
 }

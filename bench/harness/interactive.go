@@ -56,9 +56,13 @@ type interactiveDocument struct {
 }
 
 // NewInteractiveWriter reads the current revisions of the documents reserved for the hub.
-func NewInteractiveWriter(ctx context.Context, fleet workload.Fleet, hub *Node, hubIndex int) (*InteractiveWriter, error) {
+// It omits the crews for which isHeld is false.
+func NewInteractiveWriter(ctx context.Context, fleet workload.Fleet, hub *Node, hubIndex int, isHeld func(crew int) bool) (*InteractiveWriter, error) {
 	writer := &InteractiveWriter{hub: hub, hubIndex: hubIndex}
 	for index := 0; index < fleet.CrewCount; index += 1 + (fleet.CrewCount-1)/maximumInteractiveCrewCount {
+		if !isHeld(index) {
+			continue
+		}
 		crew := fleet.BuildCrew(index)
 		for slot := range workload.InteractiveDocumentCount {
 			writer.documents = append(writer.documents, &interactiveDocument{crew: crew, document: crew.GetInteractiveDocument(hubIndex, slot)})

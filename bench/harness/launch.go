@@ -68,6 +68,8 @@ type Process struct {
 	// Token is a tablet's device credential.
 	Token string          `json:"token,omitempty"`
 	Host  *packetnet.Host `json:"-"`
+	// Groups has the group in which a gateway of an ExternalFleet expects its devices.
+	Groups []string `json:"-"`
 }
 
 // Manifest lists the processes that one machine runs or uses.
@@ -76,6 +78,8 @@ type Manifest struct {
 	Hubs    []Process       `json:"hubs"`
 	Depots  map[int]Process `json:"depots"`
 	Tablets map[int]Process `json:"tablets"`
+	// ShardHubs is nil unless Hubs are gateways.
+	ShardHubs []Process `json:"shard_hubs,omitzero"`
 	// Network is nil if the nodes use the machine's own network.
 	Network *Network `json:"-"`
 }
@@ -94,7 +98,14 @@ func (m Manifest) Connect(fleet workload.Fleet, secrets Secrets) (*Deployment, e
 	}
 	deployment := &Deployment{Fleet: fleet, Crews: m.Crews, Depots: map[int]*Node{}, Tablets: map[int]Tablet{}, Network: m.Network}
 	for index, process := range m.Hubs {
-		deployment.Hubs = append(deployment.Hubs, connect(FormatHubName(index), process))
+		name := FormatHubName(index)
+		if m.ShardHubs != nil {
+			name = FormatGatewayName(index)
+		}
+		deployment.Hubs = append(deployment.Hubs, connect(name, process))
+	}
+	for index, process := range m.ShardHubs {
+		deployment.ShardHubs = append(deployment.ShardHubs, connect(FormatHubName(index), process))
 	}
 	for index, process := range m.Depots {
 		deployment.Depots[index] = connect(workload.FormatDepotChannel(index), process)
@@ -107,6 +118,9 @@ func (m Manifest) Connect(fleet workload.Fleet, secrets Secrets) (*Deployment, e
 
 // FormatHubName returns the node name of a hub.
 func FormatHubName(index int) string { return fmt.Sprintf("hub-%d", index) }
+
+// FormatGatewayName returns the node name of a gateway.
+func FormatGatewayName(index int) string { return fmt.Sprintf("gateway-%d", index) }
 
 // ConfigureHub makes hub number index of hubs a TLS server that has all the others as peers.
 func ConfigureHub(node *cluster.Node, index int, hubs []Process, secrets Secrets) error {
@@ -149,13 +163,19 @@ func (m *Manifest) StartSites(ctx context.Context, nodes *cluster.Cluster, fleet
 			if tablets[tablet.Index], err = addTablet(nodes, name, secrets); err != nil {
 				return err
 			}
-			credentials = append(credentials, NewCredential(name, "tablet", []string{crewChannel}, []string{crewChannel, depotChannel}))
+			credential := NewCredential(name, "tablet", []string{crewChannel}, []string{crewChannel, depotChannel})
+			credential.Groups = m.Hubs[fleet.GetCrewHub(crew)].Groups
+			credentials = append(credentials, credential)
 		}
 	}
 	for _, depot := range depots {
 		credentials = append(credentials, NewCredential(depot.Name, "depot", depot.Config.Links[0].Channels, []string{"*"}))
 	}
-	tokens, err := IssueTokens(ctx, deployment.Hubs[fleet.GetCrewHub(m.Crews[0])], credentials)
+	issuer := deployment.Hubs[fleet.GetCrewHub(m.Crews[0])]
+	if m.ShardHubs != nil {
+		issuer = deployment.ShardHubs[0]
+	}
+	tokens, err := IssueTokens(ctx, issuer, credentials)
 	if err != nil {
 		return err
 	}
@@ -207,11 +227,12 @@ type Credential struct {
 	Name   string                         `json:"name"`
 	Role   string                         `json:"role"`
 	Grants map[string]map[string][]string `json:"grants"`
+	Groups []string                       `json:"groups,omitempty"`
 }
 
 // NewCredential returns a credential with grants in DatabaseName.
 func NewCredential(name, role string, read, write []string) Credential {
-	return Credential{name, role, map[string]map[string][]string{DatabaseName: {"read": read, "write": write}}}
+	return Credential{Name: name, Role: role, Grants: map[string]map[string][]string{DatabaseName: {"read": read, "write": write}}}
 }
 
 // IssueTokens returns the token of each of credentials, by name.

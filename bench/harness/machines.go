@@ -24,6 +24,8 @@ const joinTimeout = 2 * time.Minute
 type MachineGroup struct {
 	Addresses []string
 	Index     int
+	// HasExternalServers gives every machine tablets. Machine 0 then drives and measures all servers.
+	HasExternalServers bool
 	// peers has, on machine 0, every other machine, and on those machine 0.
 	peers []machinePeer
 }
@@ -45,10 +47,23 @@ func (g *MachineGroup) DeclareFlags(flags *flag.FlagSet) {
 
 func (g *MachineGroup) IsSingle() bool { return len(g.Addresses) == 0 }
 
-func (g *MachineGroup) RunsHub(hub int) bool { return g.IsSingle() || g.Index == hub }
+func (g *MachineGroup) RunsHub(hub int) bool {
+	if g.HasExternalServers {
+		hub = 0
+	}
+	return g.IsSingle() || g.Index == hub
+}
+
+func (g *MachineGroup) countHubMachines(hubCount int) int {
+	if g.HasExternalServers {
+		return 0
+	}
+	return hubCount
+}
 
 // RunsShare reports whether this machine runs the crew or the transfer with the given index.
 func (g *MachineGroup) RunsShare(index, hubCount int) bool {
+	hubCount = g.countHubMachines(hubCount)
 	return g.IsSingle() || g.Index == hubCount+index%(len(g.Addresses)-hubCount)
 }
 
@@ -61,7 +76,7 @@ func (g *MachineGroup) Join(ctx context.Context, hubCount int) error {
 	if g.IsSingle() {
 		return nil
 	}
-	if len(g.Addresses) <= hubCount || g.Index < 0 || g.Index >= len(g.Addresses) {
+	if hubCount = g.countHubMachines(hubCount); len(g.Addresses) <= hubCount || g.Index < 0 || g.Index >= len(g.Addresses) {
 		return fmt.Errorf("-machine is %d of %d machines, expected an index below a count above the hub count, %d", g.Index, len(g.Addresses), hubCount)
 	}
 	addPeer := func(connection net.Conn, err error) error {

@@ -32,6 +32,8 @@ type Report struct {
 	LinkBytes       int64             `json:"link_bytes,omitzero"`
 	CompactionCount int               `json:"compactions,omitzero"`
 	Findings        workload.Findings `json:"findings,omitzero"`
+	// TabletPeakBytes has each tablet's peak resident memory from its start until the end of the storm.
+	TabletPeakBytes []float64 `json:"tablet_peak_bytes,omitempty"`
 }
 
 // Add merges other into r.
@@ -41,6 +43,7 @@ func (r *Report) Add(other Report) {
 	r.Hubs = append(r.Hubs, other.Hubs...)
 	r.Depots = Usage{r.Depots.CPUSeconds + other.Depots.CPUSeconds, r.Depots.ResidentBytes + other.Depots.ResidentBytes}
 	r.Tablets = Usage{r.Tablets.CPUSeconds + other.Tablets.CPUSeconds, r.Tablets.ResidentBytes + other.Tablets.ResidentBytes}
+	r.TabletPeakBytes = append(r.TabletPeakBytes, other.TabletPeakBytes...)
 	r.LinkBytes += other.LinkBytes
 	r.IsRateLimited = r.IsRateLimited || other.IsRateLimited
 	r.BareTransfers = append(r.BareTransfers, other.BareTransfers...)

@@ -43,7 +43,10 @@ type CatchUp struct {
 	Link packetnet.Counters `json:"link,omitzero"`
 	// FirstPacketSeconds runs from the return of a continuous link's route.
 	FirstPacketSeconds float64 `json:"first_packet_s,omitzero"`
-	Error              string  `json:"error,omitempty"`
+	// FirstOrdersSeconds is the time in which a new tablet got firstOrderCount documents.
+	FirstOrdersSeconds float64   `json:"first_orders_s,omitzero"`
+	Breakdown          Breakdown `json:"breakdown,omitzero"`
+	Error              string    `json:"error,omitempty"`
 }
 
 // StormOptions describes one storm.
@@ -59,6 +62,8 @@ type StormOptions struct {
 	OfflineDuration time.Duration
 	// CallsOnline has the application report that return with PUT /_online.
 	CallsOnline bool
+	// HasBreakdowns measures the Breakdown of some catch-ups. It needs Coppice tablets outside a packet network.
+	HasBreakdowns bool
 	// Timeout is the latency after which a tablet counts as stalled.
 	Timeout time.Duration
 }
@@ -180,6 +185,7 @@ func (s *Storm) Run(ctx context.Context, start time.Time, onFinished func()) Rep
 	}
 	initialDepots, initialTablets := ReadUsage(depotIDs...), ReadUsage(tabletIDs...)
 	report := Report{CatchUps: s.reconnectTablets(ctx, start, onFinished), Depots: ReadUsage(depotIDs...), Tablets: ReadUsage(tabletIDs...)}
+	report.TabletPeakBytes = readPeakResidentBytes(tabletIDs)
 	report.IsRateLimited = s.options.Link.MegabitsPerSecond > 0
 	report.Depots.CPUSeconds -= initialDepots.CPUSeconds
 	report.Tablets.CPUSeconds -= initialTablets.CPUSeconds
@@ -227,10 +233,23 @@ func (c *CatchUp) measureLatency(ctx context.Context, start time.Time, timeout t
 func (s *Storm) catchUp(ctx context.Context, record *CatchUp) (err error) {
 	process := s.deployment.getNetworkTablet(record.Tablet)
 	if process == nil {
-		record.Traffic, err = s.deployment.Tablets[record.Tablet].CatchUp(ctx)
+		tablet := s.deployment.Tablets[record.Tablet]
+		run := func() { record.Traffic, err = tablet.CatchUp(ctx) }
+		if s.options.HasBreakdowns && record.Tablet%breakdownInterval == 0 {
+			record.Breakdown = tablet.(*CoppiceTablet).measureBreakdown(ctx, run)
+		} else {
+			run()
+		}
 		return err
 	}
 	process.Host.TakeCounters()
+	if record.Class == ClassNew {
+		pollContext, cancel := context.WithCancel(ctx)
+		var polling sync.WaitGroup
+		polling.Go(func() { record.FirstOrdersSeconds = process.measureFirstOrders(pollContext) })
+		defer polling.Wait()
+		defer cancel()
+	}
 	if !process.IsContinuous {
 		record.Traffic, err = process.CatchUp(ctx)
 		record.Link = process.Host.TakeCounters()

@@ -29,6 +29,8 @@ type Traffic struct {
 	BytesSent     int64 `json:"bytes_sent"`
 	PulledCount   int64 `json:"pulled"`
 	PushedCount   int64 `json:"pushed"`
+	// Server is the name of the node that completed it.
+	Server string `json:"server,omitempty"`
 	// AttachmentSeconds is the time spent after every document without attachments had been merged.
 	AttachmentSeconds float64 `json:"attachment_s,omitzero"`
 	// RequestCount is the number of sequential HTTP requests, for CouchDB's protocol.
@@ -67,6 +69,7 @@ func (t *CoppiceTablet) CatchUp(ctx context.Context) (Traffic, error) {
 		Push          direction `json:"push"`
 		BytesReceived int64     `json:"bytes_received"`
 		BytesSent     int64     `json:"bytes_sent"`
+		Peer          string    `json:"peer"`
 		Seconds       float64   `json:"seconds"`
 		FeedSeconds   float64   `json:"feed_seconds"`
 		IsCaughtUp    bool      `json:"caught_up"`
@@ -77,7 +80,7 @@ func (t *CoppiceTablet) CatchUp(ctx context.Context) (Traffic, error) {
 	}
 	return Traffic{
 		BytesReceived: result.BytesReceived, BytesSent: result.BytesSent, PulledCount: result.Pull.Done, PushedCount: result.Push.Done,
-		AttachmentSeconds: result.Seconds - result.FeedSeconds,
+		Server: result.Peer, AttachmentSeconds: result.Seconds - result.FeedSeconds,
 	}, err
 }
 
@@ -95,6 +98,21 @@ func (t *CoppiceTablet) WaitUntilCaughtUp(ctx context.Context) error {
 			return fmt.Errorf("%s has status %+v: %w", t.Name, status, err)
 		}
 	}
+}
+
+const firstOrderCount = 300
+
+// measureFirstOrders returns the seconds until the tablet has firstOrderCount documents, or until ctx ends.
+func (t *CoppiceTablet) measureFirstOrders(ctx context.Context) float64 {
+	const interval = 50 * time.Millisecond
+	start := time.Now()
+	var database struct {
+		DocumentCount int `json:"doc_count"`
+	}
+	for database.DocumentCount < firstOrderCount && Sleep(ctx, interval) == nil {
+		_ = t.Call(ctx, http.MethodGet, "/"+DatabaseName, nil, &database) // The catch-up reports a failed tablet.
+	}
+	return time.Since(start).Seconds()
 }
 
 // ReadReplica implements Tablet. It reads the whole feed, so another crew's document is noticed.

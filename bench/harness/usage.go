@@ -37,6 +37,19 @@ func ReadUsage(processIDs ...int) (total Usage) {
 	return total
 }
 
+// readPeakResidentBytes returns VmHWM, the peak since its start, of each process that still exists.
+func readPeakResidentBytes(processIDs []int) (peaks []float64) {
+	for _, processID := range processIDs {
+		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", processID)) // an ended process has no field
+		_, field, _ := bytes.Cut(status, []byte("VmHWM:"))
+		var kibibytes float64
+		if _, err := fmt.Sscan(string(field), &kibibytes); err == nil {
+			peaks = append(peaks, kibibytes*1024)
+		}
+	}
+	return peaks
+}
+
 // MonitorUsage samples a process until ctx ends. It returns the processor time used meanwhile and
 // the peak resident memory, and includes a process that exits before then.
 func MonitorUsage(ctx context.Context, processID int) Usage {

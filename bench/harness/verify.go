@@ -72,7 +72,7 @@ func (d *Deployment) verifyCrew(ctx context.Context, crew *workload.Crew, verifi
 		}
 		return nil
 	}
-	for _, node := range d.listServers(crew.Index) {
+	for _, node := range d.ListReplicas(crew.Index) {
 		if !verification.IsLocal || node.ProcessID != 0 {
 			if err := check(node.Name, server, node.ReadReplica); err != nil {
 				return findings, err

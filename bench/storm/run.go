@@ -6,14 +6,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
+	"github.com/go-json-experiment/json/jsontext"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/portmere/coppice/bench/harness"
+	"github.com/portmere/coppice/internal/cluster"
 	"github.com/portmere/coppice/test/workload"
 )
 
@@ -28,11 +32,13 @@ type system interface {
 
 // run is the state of one storm from set-up to verification.
 type run struct {
+	// repairHub, if not nil, ends a failure that outlasts the storm.
+	repairHub func() error
 	settings
 	cores      coreAssignment
 	system     system
 	deployment *harness.Deployment
-	// hubLoads is keyed by the index of a hub on this machine.
+	// hubLoads has the servers that this machine measures, keyed by their index in listServers.
 	hubLoads map[int]*harness.HubLoad
 	report   harness.Report
 }
@@ -40,7 +46,7 @@ type run struct {
 func runStorm(ctx context.Context, s settings) (_ harness.Report, err error) {
 	r := &run{settings: s, hubLoads: map[int]*harness.HubLoad{}}
 	if s.machines.IsSingle() {
-		if r.cores, err = assignCores(s.fleet.HubCount, s.hubCoreCount); err != nil {
+		if r.cores, err = assignCores(s.fleet.HubCount+s.shardHubCount, s.hubCoreCount); err != nil {
 			return r.report, err
 		}
 	}
@@ -73,16 +79,16 @@ func (r *run) runPhases(ctx context.Context) error {
 		run  func(context.Context) error
 	}{
 		{"start", func(ctx context.Context) (err error) { r.deployment, err = r.system.start(ctx); return err }},
+		{"policy", r.setPolicy},
 		{"age", r.age},
 		{"index", r.createIndexes},
 		{"load", func(ctx context.Context) error { return r.selectHubCrews().LoadDocuments(ctx) }},
-		{"prepare", func(ctx context.Context) error {
-			return r.deployment.PrepareTablets(ctx, func(workload.Tablet) bool { return r.storm.IsThroughDepot })
-		}},
-		{"edit", func(ctx context.Context) error { return r.selectHubCrews().WriteServerEdits(ctx) }},
+		{"prepare and edit", r.writeOfflineHistory},
+		{"restart", r.restartHubs},
 		{"settle", r.settle},
 		{"storm", r.measure},
 		{"converge", r.converge},
+		{"rebuild", r.rebuildHub},
 		{"verify", r.verify},
 		{"bare", r.measureBareTransfers},
 	} {
@@ -104,7 +110,11 @@ func (r *run) runPhases(ctx context.Context) error {
 }
 
 // selectHubCrews returns the crews whose region's hub runs on this machine, which writes for them.
+// With external servers, each machine writes for the crews of its tablets.
 func (r *run) selectHubCrews() *harness.Deployment {
+	if r.external.IsUsed() {
+		return r.deployment
+	}
 	return r.deployment.SelectCrews(func(crew int) bool { return r.machines.RunsHub(r.fleet.GetCrewHub(crew)) })
 }
 
@@ -121,22 +131,52 @@ func (r *run) age(ctx context.Context) error {
 	return deployment.WaitUntilServersConverge(ctx)
 }
 
+// writeOfflineHistory prepares the tablets that go offline in each period, then writes that period's server edits.
+func (r *run) writeOfflineHistory(ctx context.Context) error {
+	for period := range r.fleet.CountPeriods() {
+		if err := r.deployment.PrepareTablets(ctx, period, func(workload.Tablet) bool { return r.storm.IsThroughDepot }); err != nil {
+			return err
+		}
+		if err := r.machines.WaitForAll(); err != nil {
+			return err
+		}
+		if err := r.selectHubCrews().WriteServerEdits(ctx, period); err != nil {
+			return err
+		}
+		if err := r.machines.WaitForAll(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// restartHubs empties the memtables and caches of this machine's hubs if hubCacheMiB is set.
+// Otherwise a small fleet would be served from the memtables, whatever the cache size.
+func (r *run) restartHubs(ctx context.Context) error {
+	if r.hubCacheMiB == 0 {
+		return nil
+	}
+	for index, hub := range r.system.(*coppiceSystem).hubs {
+		if err := errors.Join(hub.Stop(ctx), hub.Start(ctx)); err != nil {
+			return err
+		}
+		r.deployment.Hubs[index].ProcessID = hub.PID()
+	}
+	return nil
+}
+
 // settle waits, for at most 20 s, until the background work that set-up caused has ended.
 func (r *run) settle(ctx context.Context) error {
 	if err := r.system.connectHubs(ctx); err != nil {
 		return err
 	}
+	if err := r.prepareHubLoads(ctx); err != nil {
+		return err
+	}
 	const interval, idleCoreCount = 250 * time.Millisecond, 0.2
 	var processIDs []int
-	for index, hub := range r.deployment.Hubs {
-		if !r.machines.RunsHub(index) {
-			continue
-		}
-		load, err := r.deployment.PrepareHubLoad(ctx, index, r.hubLoad)
-		if err != nil {
-			return err
-		}
-		r.hubLoads[index], processIDs = load, append(processIDs, hub.ProcessID)
+	for _, server := range r.listServers() {
+		processIDs = append(processIDs, server.ProcessID)
 	}
 	for deadline := time.Now().Add(20 * time.Second); time.Now().Before(deadline); {
 		initial := harness.ReadUsage(processIDs...)
@@ -150,8 +190,28 @@ func (r *run) settle(ctx context.Context) error {
 	return nil
 }
 
+// listServers returns the hubs or, in a sharded fleet, the gateways and then the hubs.
+func (r *run) listServers() []*harness.Node {
+	return slices.Concat(r.deployment.Hubs, r.deployment.ShardHubs)
+}
+
+func (r *run) prepareHubLoads(ctx context.Context) (err error) {
+	if r.fleet.HasGateways && r.machines.RunsHub(0) {
+		loads, err := r.deployment.PrepareShardedLoads(ctx, r.hubLoad)
+		maps.Insert(r.hubLoads, slices.All(loads))
+		return err
+	}
+	for index := 0; index < len(r.deployment.Hubs) && err == nil; index++ {
+		if r.machines.RunsHub(index) {
+			r.hubLoads[index], err = r.deployment.PrepareHubLoad(ctx, index, r.hubLoad)
+		}
+	}
+	return err
+}
+
 func (r *run) measure(ctx context.Context) (err error) {
 	r.storm.Tablets = r.deployment.ListTablets(r.deployment.Crews...)
+	r.steps.scheduleTablets(r.storm.Tablets, r.fleet.CrewCount)
 	storm, err := r.deployment.PrepareStorm(ctx, r.storm)
 	if err == nil {
 		err = r.machines.WaitForAll()
@@ -163,7 +223,7 @@ func (r *run) measure(ctx context.Context) (err error) {
 	processIDs := []int{os.Getpid()}
 	var profiled []*harness.Node
 	for index := range r.hubLoads {
-		profiled = append(profiled, r.deployment.Hubs[index])
+		profiled = append(profiled, r.listServers()[index])
 	}
 	for _, depot := range r.deployment.Depots {
 		processIDs = append(processIDs, depot.ProcessID)
@@ -185,9 +245,18 @@ func (r *run) measure(ctx context.Context) (err error) {
 	period, endPeriod := context.WithCancel(ctx)
 	defer endPeriod()
 	start := time.Now().Add(200 * time.Millisecond)
-	hubReports := make([]harness.Report, r.fleet.HubCount)
+	hubReports, remoteUsages := make([]harness.Report, len(r.listServers())), make([]harness.Report, len(r.listServers()))
 	for index, load := range r.hubLoads {
 		tasks.Go(func() error { hubReports[index] = load.Run(ctx, period); return nil })
+		if r.external.IsUsed() {
+			tasks.Go(func() error {
+				remoteUsages[index].Hubs = []harness.Usage{r.listServers()[index].MonitorRemoteUsage(period)}
+				return nil
+			})
+		}
+	}
+	if r.external.IsUsed() {
+		r.machines.Printf("%-19s at Unix time %.1f\n", "storm starts", float64(start.UnixMilli())/1000)
 	}
 	if r.profileDirectory != "" {
 		for _, node := range profiled {
@@ -196,38 +265,63 @@ func (r *run) measure(ctx context.Context) (err error) {
 	}
 	if r.hubFailure != "" {
 		tasks.Go(func() error {
-			return errors.Join(harness.Sleep(ctx, time.Until(start.Add(r.storm.Duration/2))), r.system.(*coppiceSystem).setHubFailed(ctx, true))
+			if err := harness.Sleep(ctx, time.Until(start.Add(r.storm.Duration/2))); err != nil {
+				return err
+			}
+			repair, err := r.system.(*coppiceSystem).failHub(ctx)
+			if err != nil || r.hubFailure == killFailure || r.hubFailure == silentFailure {
+				r.repairHub = repair
+				return err
+			}
+			<-period.Done() // The hub's interactive writes end only after the repair.
+			return repair()
 		})
 	}
 	r.report = storm.Run(ctx, start, func() { err = r.machines.WaitForAll(); endPeriod() })
 	err = errors.Join(err, tasks.Wait(), storm.StopContinuousLinks(ctx))
 	for index, report := range hubReports {
-		if writes := report.Interactive; writes.FailureCount > 0 && (r.hubFailure != killFailure || index > 0) {
+		mayFail := r.external.IsUsed() || r.hubFailure == killFailure && index == 0
+		if writes := report.Interactive; writes.FailureCount > 0 && !mayFail {
 			err = errors.Join(err, fmt.Errorf("%d interactive writes failed; the first: %s", writes.FailureCount, writes.FirstFailure))
 		}
-		r.report.Add(report)
+		hubReports[index].Add(remoteUsages[index])
+		r.report.Add(hubReports[index])
 	}
+	r.printTiers(hubReports)
 	return err
 }
 
 func (r *run) converge(ctx context.Context) error {
-	if r.hubFailure != "" {
-		if err := errors.Join(r.system.(*coppiceSystem).setHubFailed(ctx, false), r.machines.WaitForAll()); err != nil {
+	if r.repairHub != nil {
+		if err := errors.Join(r.repairHub(), r.machines.WaitForAll()); err != nil {
 			return err
 		}
 	}
-	return r.selectHubCrews().WaitUntilServersConverge(ctx)
+	return r.waitUntilConverged(ctx)
+}
+
+// waitUntilConverged also waits for the return of an external server that is down.
+func (r *run) waitUntilConverged(ctx context.Context) error {
+	converge := func() error { return r.selectHubCrews().WaitUntilServersConverge(ctx) }
+	if r.external.IsUsed() {
+		return cluster.WaitUntil(ctx, converge)
+	}
+	return converge()
 }
 
 // verify reads each tablet as the storm left it, with no further sync.
 func (r *run) verify(ctx context.Context) error {
+	if r.policy == mergePolicy {
+		return nil // The edit graph lacks the merges. The simulation checks them.
+	}
 	selectAll := func(int) bool { return true }
-	deployment, isHubMachine := r.deployment, !r.machines.IsSingle() && len(r.hubLoads) > 0
+	isLocal := !r.machines.IsSingle() && !r.external.IsUsed()
+	deployment, isHubMachine := r.deployment, isLocal && len(r.hubLoads) > 0
 	if isHubMachine {
 		deployment = deployment.SelectCrews(selectAll)
 	}
 	findings, err := deployment.Verify(ctx, harness.Verification{
-		HasReturned: selectAll, IsChecked: func(int) bool { return !isHubMachine }, IsLocal: !r.machines.IsSingle(), SkipsRemoteServers: !isHubMachine,
+		HasReturned: selectAll, IsChecked: func(int) bool { return !isHubMachine }, IsLocal: isLocal, SkipsRemoteServers: !isHubMachine,
 	})
 	r.report.Findings.Add(findings)
 	for _, load := range r.hubLoads {
@@ -269,4 +363,12 @@ func (r *run) createIndexes(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (r *run) setPolicy(ctx context.Context) error {
+	if r.policy == "" || !r.machines.RunsHub(0) {
+		return nil
+	}
+	hub := r.deployment.Hubs[0]
+	return hub.Call(ctx, http.MethodPut, hub.GetDatabasePath(0)+"/_policy", jsontext.Value(r.policy), nil)
 }

@@ -16,6 +16,11 @@ import (
 	"github.com/portmere/coppice/test/workload"
 )
 
+const mergePolicy = `{"history_days":45,"auto_merge":true,"rules":[
+	{"path":"/updated_at","merge":"max"}, {"path":"/notes","merge":"union"}, {"path":"/readings","merge":"union"}, {"path":"/checklist","merge":"by_index"},
+	{"path":"/checklist/*/result","merge":"precedence","values":["fail","advisory","pass","not_applicable"]},
+	{"path":"/status","merge":"precedence","values":["completed","awaiting_parts","on_hold","in_progress","scheduled","open"]}]}`
+
 type scenario struct {
 	name, description string
 	apply             func(*settings)
@@ -46,6 +51,8 @@ var scenarios = []scenario{
 		s.storm.OfflineDuration, s.storm.CallsOnline = s.offlineDuration, true
 	}},
 	{"uniform", "every crew has the mean size, so that the classes of a small storm are comparable", func(s *settings) { s.fleet.HasEqualCrews = true }},
+	{"staggered", "the tablets of a crew went offline at ten different times", func(s *settings) { s.fleet.HasStaggeredCheckpoints = true }},
+	{"small-cache", "the hubs have storage.cache_mib = 1, and restart before the storm", func(s *settings) { s.hubCacheMiB = 1 }},
 	{"one-member", "an edit changes a timestamp and one member, not one to three", func(s *settings) { s.fleet.Edits = workload.SingleMemberEdits }},
 	{"rewrite", "an edit rewrites 70% of the body", func(s *settings) { s.fleet.Edits = workload.Rewrites }},
 	{"250B", "documents of 250 bytes", func(s *settings) { s.fleet.BodySize = workload.SmallBodies }},
@@ -54,8 +61,14 @@ var scenarios = []scenario{
 	}},
 	{"aged", "after -age days of writer ids, resolved conflicts, and deleted and reassigned documents", func(s *settings) { s.fleet.AgeDays = s.ageDays }},
 	{"indexed", "the hubs have three query indexes, of which every edit changes one", func(s *settings) { s.hasIndexes = true }},
+	{"history", "the servers keep history", func(s *settings) { s.policy = `{"history_days":45}` }},
+	{"merge", "they also merge automatically, by rules that decide every conflict; leaves are not verified", func(s *settings) { s.policy = mergePolicy }},
+	{"rebuild", "afterwards, one hub gets an empty disk, and its rebuild is timed", func(s *settings) { s.rebuildsHub = true }},
 	{"burst", "all tablets in one second", func(s *settings) { s.isBurst = true }},
 	{"kill-hub", "one hub is killed halfway", func(s *settings) { s.hubFailure = killFailure }},
+	{"paused-hub", "one hub is paused from halfway", func(s *settings) { s.hubFailure = string(harness.FaultPause) }},
+	{"slow-disk", "each fsync of one hub takes 2 s from halfway; needs strace", func(s *settings) { s.hubFailure = string(harness.FaultSlowDisk) }},
+	{"starved-hub", "one hub runs for 5 ms of every 100 from halfway", func(s *settings) { s.hubFailure = string(harness.FaultStarve) }},
 	{"silent-hub", "one hub's link drops every packet from halfway", func(s *settings) { s.hubFailure = silentFailure }},
 	{"depots", "tablets sync with their depots", func(s *settings) { s.storm.IsThroughDepot = true }},
 	{"large", "four 50,000-document first syncs and six stalled links as well", func(s *settings) {
@@ -109,7 +122,15 @@ func applyScenario(s settings, names string) (settings, error) {
 	switch {
 	case s.couchDB != "" && (s.hubFailure != "" || hasDepots || s.fleet.PhotoFraction > 0 || s.fleet.AgeDays > 0):
 		return s, errors.New("the CouchDB tablet has no failover, depots, photos or age")
-	case s.usesLoopback && (needsPackets || s.hasBareTransfers || !s.machines.IsSingle()):
+	case s.couchDB != "" && (s.fleet.HasStaggeredCheckpoints || s.hubCacheMiB > 0):
+		return s, errors.New("the scenarios staggered and small-cache do not support -couchdb")
+	case s.fleet.HasGateways && (s.couchDB != "" || s.hubCacheMiB > 0 || s.fleet.AgeDays > 0):
+		return s, errors.New("a sharded fleet does not support -couchdb, or the scenarios small-cache and aged")
+	case s.external.IsUsed() && (s.hubFailure != "" || hasDepots):
+		return s, errors.New("-fleet has no depots, and the benchmark cannot fail its servers")
+	case s.rebuildsHub && (s.couchDB != "" || s.external.IsUsed() || !s.machines.IsSingle() || s.fleet.HubCount < 2):
+		return s, errors.New("the scenario rebuild needs at least 2 Coppice hubs, on this machine")
+	case s.usesLoopback && (needsPackets || s.hasBareTransfers || !s.machines.IsSingle() && !s.external.IsUsed()):
 		return s, fmt.Errorf("scenario %s runs on loopback, which has no loss, breaks, continuous links, silent hub, -bare or -machines", names)
 	case s.hubFailure != "" && s.fleet.HubCount < 2:
 		return s, fmt.Errorf("scenario %s needs at least 2 hubs", names)

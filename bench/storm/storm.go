@@ -26,12 +26,21 @@ type settings struct {
 	tabletCount int
 	// hubCoreCount is per hub. Zero turns pinning off.
 	hubCoreCount int
+	// In a sharded fleet, the hubs of fleet are gateways, and shardHubCount hubs run behind them.
+	shardCount, shardHubCount int
+	external                  harness.ExternalFleet
+	// hubCacheMiB, if not zero, is the storage.cache_mib of the hubs, which then restart before the storm.
+	hubCacheMiB int
 	// rate is in tablets per second. Zero selects ratePerHubCore.
-	rate    float64
+	rate float64
+	// steps, unless empty, replaces rate.
+	steps   rateSteps
 	storm   harness.StormOptions
 	hubLoad harness.HubLoadOptions
 	// isBurst puts all arrivals in one second.
-	isBurst, hasIndexes bool
+	isBurst, hasIndexes, rebuildsHub bool
+	// policy, unless empty, is the body of PUT /{db}/_policy.
+	policy string
 	// hubFailure, if not empty, is how the first hub fails halfway through the arrivals.
 	hubFailure string
 	// offlineDuration and ageDays take effect in the scenarios that use them.
@@ -51,8 +60,8 @@ type settings struct {
 	profiledTabletCount                   int
 }
 
-// The values of settings.hubFailure.
-const killFailure, silentFailure = "kill", "silent"
+// settings.hubFailure is silentFailure or a harness.Fault.
+const killFailure, silentFailure = string(harness.FaultKill), "silent"
 
 // ratePerHubCore scales 8,000 tablets in 120 s on two hubs of 8 cores.
 const ratePerHubCore = 8000.0 / 120 / 16
@@ -63,6 +72,7 @@ var Command = harness.Command{Name: "storm", Description: "time and verify the c
 func declareFlags(flags *flag.FlagSet) harness.RunFunc {
 	s := settings{machines: &harness.MachineGroup{}}
 	s.machines.DeclareFlags(flags)
+	s.external.DeclareFlag(flags)
 	scenarioNames := flags.String("scenario", "lan", "comma-separated scenarios, each on a new fleet; a plus sign combines them:\n"+describeScenarios())
 	algorithms := flags.String("congestion", "cubic", "comma-separated default congestion control algorithms of the servers")
 	baselines := flags.String("baseline", "", "comma-separated coppice `executables` that alternate with -binary")
@@ -70,8 +80,11 @@ func declareFlags(flags *flag.FlagSet) harness.RunFunc {
 	latencyLimit := flags.Duration("find-rate", 0, "search for the highest arrival rate at which p99 stays below this `latency`")
 	flags.IntVar(&s.tabletCount, "tablets", 300, "tablets, rounded up to crews of 10; with -find-rate, the most in one run")
 	flags.Float64Var(&s.rate, "rate", 0, "arrivals per second (default 4.2 per hub core)")
-	flags.IntVar(&s.fleet.HubCount, "hubs", 2, "hubs, 1 to 4")
-	flags.IntVar(&s.hubCoreCount, "hub-cores", 4, "cores of each hub; the other available cores run everything else; 0 disables pinning;\nwith -machines, it only sets the default -rate")
+	flags.Var(&s.steps, "steps", "comma-separated `rates` that follow each other in one storm, each with its own crews and percentiles")
+	flags.IntVar(&s.fleet.HubCount, "hubs", 2, "hubs: 1 to 4, or with -shards any even number")
+	flags.IntVar(&s.shardCount, "shards", 0, "shards of a sharded fleet; implies -loopback")
+	gatewayCount := flags.Int("gateways", 4, "with -shards, an even number of gateways; a fault hits the first")
+	flags.IntVar(&s.hubCoreCount, "hub-cores", 4, "cores of each hub and gateway; the other available cores run everything else; 0 disables pinning;\nwith -machines, it only sets the default -rate")
 	flags.IntVar(&s.fleet.DepotCount, "depots", 0, "depots")
 	flags.IntVar(&s.fleet.MeanDocumentCount, "documents", 3000, "mean documents per crew")
 	flags.Uint64Var(&s.fleet.Seed, "seed", 1, "seed of the workload")
@@ -84,7 +97,7 @@ func declareFlags(flags *flag.FlagSet) harness.RunFunc {
 	corpusPathspec := flags.String("corpus-files", "*.json", "Git `pathspec` of the files of -corpus")
 	flags.BoolVar(&s.usesLoopback, "loopback", false, "use loopback and TCP proxies, which need no root, instead of a packet network")
 	flags.BoolVar(&s.hasBareTransfers, "bare", false, "afterwards, time bare TLS transfers of each headline tablet's bytes over its link")
-	flags.Float64Var(&s.hubLoad.WritesPerSecond, "writes", 50, "interactive writes per second on each hub")
+	flags.Float64Var(&s.hubLoad.WritesPerSecond, "writes", 50, "interactive writes per second on each hub or, with shards, in each region")
 	flags.BoolVar(&s.hubLoad.IsCompacting, "compact", true, "compact the hubs throughout")
 	flags.DurationVar(&s.storm.Link.RoundTrip, "round-trip", 0, "round-trip time of each tablet's link")
 	flags.Float64Var(&s.storm.Link.MegabitsPerSecond, "mbit", 0, "bandwidth of each tablet's link in Mbit/s (default unlimited)")
@@ -97,6 +110,9 @@ func declareFlags(flags *flag.FlagSet) harness.RunFunc {
 	flags.IntVar(&s.profiledTabletCount, "profile-tablets", 0, "with -profile, also profile this many tablets")
 	flags.StringVar(&s.outputDirectory, "output", "", "save each run's raw measurements as JSON in this `directory`")
 	return s.Declare(flags, func(ctx context.Context) (err error) {
+		if err := s.configureShards(*gatewayCount); err != nil {
+			return err
+		}
 		if *corpusDirectory != "" {
 			if s.fleet.Corpus, err = workload.LoadCorpus(ctx, *corpusDirectory, *corpusPathspec); err != nil {
 				return err
@@ -106,6 +122,9 @@ func declareFlags(flags *flag.FlagSet) harness.RunFunc {
 		runs, err := listRuns(s, *repeatCount, strings.Split(*scenarioNames, ","), strings.Split(*algorithms, ","), binaries)
 		if err != nil {
 			return err
+		}
+		if s.external.IsUsed() && (len(runs) > 1 || *latencyLimit > 0) {
+			return errors.New("-fleet serves one run, because each needs empty servers; -steps measures several rates")
 		}
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
@@ -195,11 +214,16 @@ func runAndPrint(ctx context.Context, s settings) (harness.Report, error) {
 	if s.fleet.DepotCount > 0 && !s.machines.IsSingle() {
 		return harness.Report{}, errors.New("-machines has no depots, which one hub needs for roaming tablets; bench fleet has them")
 	}
+	if s.fleet.HasGateways && crewCount < s.fleet.HubCount {
+		return harness.Report{}, fmt.Errorf("%d crews, expected at least one for each of the %d gateways", crewCount, s.fleet.HubCount)
+	}
 	if err := s.fleet.Validate(); err != nil {
 		return harness.Report{}, err
 	}
 	s.storm.Duration = time.Duration(float64(s.tabletCount) / s.getRate() * float64(time.Second))
-	if s.isBurst {
+	if len(s.steps) > 0 {
+		_, s.storm.Duration = s.steps.listSteps(s.fleet.CrewCount)
+	} else if s.isBurst {
 		s.storm.Duration = time.Second
 	}
 	if s.storm.Link.MegabitsPerSecond > 0 || s.storm.OfflineDuration > 0 {
@@ -211,10 +235,15 @@ func runAndPrint(ctx context.Context, s settings) (harness.Report, error) {
 		// CouchDB's merge rule cannot avoid these, so they are counted and reported.
 		toleratedViolations = []string{workload.FalseConflict}
 	}
-	s.machines.Printf("== %s: %d tablets in %.1f s (%.1f/s), %d hubs of %d cores, %d depots\n", s.formatName(),
-		s.tabletCount, s.storm.Duration.Seconds(), float64(s.tabletCount)/s.storm.Duration.Seconds(), s.fleet.HubCount, s.hubCoreCount, s.fleet.DepotCount)
+	servers := fmt.Sprintf("%d hubs", s.fleet.HubCount)
+	if s.fleet.HasGateways {
+		servers = fmt.Sprintf("%d gateways and %d hubs", s.fleet.HubCount, s.shardHubCount)
+	}
+	s.machines.Printf("== %s: %d tablets in %.1f s (%.1f/s), %s of %d cores, %d depots\n", s.formatName(),
+		s.tabletCount, s.storm.Duration.Seconds(), float64(s.tabletCount)/s.storm.Duration.Seconds(), servers, s.hubCoreCount, s.fleet.DepotCount)
 	report, err := runStorm(ctx, s)
 	s.machines.Printf("%s", report.Format())
+	s.printSteps(report)
 	if s.storm.Link.RoundTrip > 0 && len(report.CatchUps) > 0 {
 		s.machines.Printf("%-19s p50 is %.1f round-trip times, including all handshakes\n", "round trips",
 			harness.ComputePercentile(report.ListLatencies(), 50)/s.storm.Link.RoundTrip.Seconds())

@@ -57,11 +57,20 @@ func runSmallStorm(t *testing.T, machineCount int, arguments ...string) (report 
 func TestSmallStormsVerify(t *testing.T) {
 	binary, err := cluster.BuildBinary(t.Context(), t.TempDir())
 	require.NoError(t, err)
-	for _, arguments := range []string{"wan+rewrite -loopback", "kill-hub -loopback", "depots+one-member", "aged -age 3", "silent-hub+250B", "continuous-online -offline 100ms"} {
+	for _, arguments := range []string{"wan+rewrite -loopback", "kill-hub -loopback", "depots+one-member", "aged -age 3", "silent-hub+250B", "staggered+small-cache -loopback", "continuous-online -offline 100ms"} {
 		t.Run(arguments, func(t *testing.T) {
 			runSmallStorm(t, 1, append([]string{"-binary", binary, "-scenario"}, strings.Fields(arguments)...)...)
 		})
 	}
+	t.Run("shards", func(t *testing.T) {
+		runSmallStorm(t, 1, "-binary", binary, "-loopback", "-shards", "4", "-hubs", "4", "-gateways", "2", "-scenario", "rebuild", "-steps", "10,10")
+	})
+	t.Run("external shards on two machines", func(t *testing.T) {
+		report := runSmallStorm(t, 2, "-binary", binary, "-loopback", "-fleet", startExternalFleet(t, binary))
+		if len(report.Hubs) != 4 {
+			t.Fatalf("%d servers were measured, expected 4", len(report.Hubs))
+		}
+	})
 	t.Run("delay on four machines", func(t *testing.T) {
 		report := runSmallStorm(t, 4, "-binary", binary, "-scenario", "lan", "-round-trip", "80ms", "-bare")
 		if len(report.Hubs) != 2 || len(report.BareTransfers) != 20 {

@@ -1,7 +1,7 @@
 // Package auth authenticates requests and manages device credentials and users.
 //
 // A credential is a JWT signed with Ed25519 by a hub. Public keys, revocations
-// and users are documents in the system database DatabaseName, which replicates
+// and users are signed statements in the system database DatabaseName, which replicates
 // to every hub and depot, so a server authenticates without contacting another.
 // docs/security.md gives the trust model.
 package auth
@@ -45,7 +45,7 @@ var (
 	// ErrNameInUse reports a name that another credential or user has.
 	ErrNameInUse = errors.New("name is in use")
 	// ErrNotHub reports an operation that only a hub performs.
-	ErrNotHub = errors.New("credentials, keys and users are managed on a hub")
+	ErrNotHub = errors.New("credentials, keys, users and policies are managed on a hub")
 	// ErrRenewalUnavailable reports that a depot could not obtain a renewal from a hub.
 	ErrRenewalUnavailable = errors.New("no hub renewed the token")
 )
@@ -65,6 +65,12 @@ type Options struct {
 	NodeName string // recorded with the signing keys that this node publishes
 	// Directory holds the secrets file. If empty, the secrets last until Close.
 	Directory string
+	// IdentityPath, if not empty, keeps a hub's identity key outside Directory, so that it outlasts a restore.
+	IdentityPath string
+	// IdentitySeed is the identity key of a hub without files.
+	IdentitySeed []byte
+	// OwnToken is the first value of SetOwnToken.
+	OwnToken string
 	// AdminUser and AdminPassword define this node's own administrator. Both or neither must be set.
 	AdminUser, AdminPassword string
 	// TrustProxy takes the client's address from the last X-Forwarded-For entry
@@ -72,48 +78,53 @@ type Options struct {
 	TrustProxy bool
 	// ForwardRenewal obtains a renewed token from a hub, for a node that is not one.
 	ForwardRenewal func(ctx context.Context, token string) (string, error)
-	Logger         *slog.Logger
+	// ForwardPasswordCheck has a hub check the password of an admin, for a depot.
+	ForwardPasswordCheck func(ctx context.Context, check PasswordCheck) (isValid bool, err error)
+	Logger               *slog.Logger
 	// Random supplies signing keys. It defaults to crypto/rand.
 	Random io.Reader
 }
 
 // Authenticator is safe for concurrent use.
 type Authenticator struct {
-	options       Options
-	startTime     time.Time
-	sessionSecret []byte
-	sessionMACs   sync.Pool // of HMACs keyed with sessionSecret
-	admin         *account  // nil if not configured
-	unknownUser   *account  // absorbs the failed logins of names that do not exist
-	replica       *replica
-	tokens        *lru.Cache[[32]byte, *Principal] // verified tokens by SHA-256
-	logins        *loginLimiter
-	hashSlots     *semaphore.Weighted
+	options        Options
+	startTime      time.Time
+	sessionSecret  []byte
+	sessionMACs    sync.Pool // of HMACs keyed with sessionSecret
+	admin          *account  // nil if not configured
+	unknownUser    *account  // absorbs the failed logins of names that do not exist
+	replica        *replica
+	tokens         *lru.Cache[[32]byte, *Principal] // verified tokens by SHA-256
+	providerLogins *lru.Cache[[32]byte, *providerLogin]
+	logins         *loginLimiter
+	hashSlots      *semaphore.Weighted
 
 	passwordHashCount atomic.Uint64
 	forwardedNames    sync.Map // credentials whose renewal is being forwarded
 
 	sessions sessionRegistry
-	// reportedDepots holds the names that have returned their signed revocations, and unreportedDepot one that had not.
+	// reportedDepots holds the names that have completed an exchange of statements, and unreportedDepot one that had not.
 	reportedDepots  sync.Map
 	unreportedDepot atomic.Pointer[string]
-	// ownUserReporters holds the names that have sent all their SignedRevocationPage.OwnUsers.
-	ownUserReporters sync.Map
+	statementIndex  statementIndex
+	roster          roster
 
-	// writeMutex serializes management operations and guards the next three fields. It is a channel because it
+	ownToken            atomic.Pointer[string]
+	passwordObserver    atomic.Pointer[func()]
+	maintenanceRequests chan struct{}
+	// Only followProviderKeys uses keyRefreshTime.
+	keyRefreshRequests chan chan struct{}
+	keyRefreshTime     time.Time
+
+	// writeMutex serializes management operations and guards the next four fields. It is a channel because it
 	// is held during fsync, for which a simulated clock must advance.
-	writeMutex      chan struct{}
-	signingKeys     []signingKey
-	hasRecordedLoss bool
-	isFirstCatchUp  bool
-	// lossTime is the value of lossTimeKey, or 0.
-	lossTime  atomic.Int64
-	peerCheck atomic.Pointer[PeerCheck]
-	// attestationSigner holds signingKeys[0] once that is published.
-	attestationSigner atomic.Pointer[AttestationSigner]
-
-	// hasUndecidedAccess is set before IsWithdrawnAfter reads a record that may not have arrived.
-	hasUndecidedAccess atomic.Bool
+	writeMutex  chan struct{}
+	signingKeys []signingKey
+	// isOwnPinCurrent tells that this process has pinned its identity key with pinnedCredential.
+	isOwnPinCurrent  bool
+	pinnedCredential credentialID
+	// restoredHandle is the latest handle of the replica for which restoreAfterRepair has nothing to do.
+	restoredHandle *store.Handle
 
 	bindingMutex sync.Mutex
 	bindings     map[*binding]struct{}
@@ -149,7 +160,14 @@ func New(options Options) (*Authenticator, error) {
 		sessions:    sessionRegistry{logouts: map[string]logoutRecord{}},
 		writeMutex:  make(chan struct{}, 1),
 		bindings:    map[*binding]struct{}{},
+
+		statementIndex:      statementIndex{mutex: make(chan struct{}, 1)},
+		roster:              roster{mutex: make(chan struct{}, 1)},
+		providerLogins:      newCache[[32]byte, *providerLogin](tokenCacheSize),
+		keyRefreshRequests:  make(chan chan struct{}),
+		maintenanceRequests: make(chan struct{}, 1),
 	}
+	a.ownToken.Store(&options.OwnToken)
 	if err := a.loadSecrets(); err != nil {
 		return nil, err
 	}
@@ -158,7 +176,8 @@ func New(options Options) (*Authenticator, error) {
 	}
 	var ctx context.Context
 	ctx, a.stop = context.WithCancel(context.Background())
-	a.replica = newReplica(options.Logger, a.cancelInvalidBindings, a.reviewUndecidedAccess)
+	a.replica = newReplica(options.Logger, a.cancelInvalidBindings, a.requestPendingReview, a.announcePasswordChange)
+	a.replica.isDepot = options.Role == RoleDepot
 	if options.Role == RoleTablet {
 		return a, nil
 	}
@@ -171,18 +190,17 @@ func New(options Options) (*Authenticator, error) {
 		return nil, fmt.Errorf("load database %s: %w", DatabaseName, err)
 	}
 	if options.Role == RoleHub {
-		// A node with a full disk must still start; Issue and AcceptSignedRevocations try again.
-		_, _ = a.updateLossTime(), a.recordUpgrade()
-		if err := a.reconcileKeyCopy(); err != nil {
-			options.Logger.Error("cannot compare the signing keys with their copy", "error", err)
+		a.restoredHandle = a.replica.handle.Load()
+		if err = a.loadIdentity(); err == nil {
+			err = errors.Join(a.publishPins(), a.reconcileKeyCopy(), a.prepareSigningKeys(), a.moveAdminPasswordHashes())
 		}
-		if err := a.prepareSigningKeys(); err != nil {
-			options.Logger.Error("signing keys are not published", "error", err)
-		} else if err := a.signMissingSignedRevocations(); err != nil {
-			options.Logger.Error("some revocations are unsigned, so depots cannot return them after a restore", "error", err)
+		// A node with a full disk must still start; each management operation tries again.
+		if err != nil {
+			options.Logger.Error("the hub's keys are not published", "error", err)
 		}
+		a.waitGroup.Go(func() { a.followProviderKeys(ctx) })
 	}
-	a.waitGroup.Go(func() { a.replica.followChanges(ctx, a.restoreAfterRepair) })
+	a.waitGroup.Go(func() { a.followChanges(ctx) })
 	return a, nil
 }
 
@@ -198,7 +216,7 @@ func (a *Authenticator) Close() {
 func (a *Authenticator) Authenticate(request *http.Request) (*Principal, error) {
 	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
 	if strings.EqualFold(scheme, "Bearer") {
-		return a.VerifyToken(strings.TrimSpace(token))
+		return a.verifyBearerToken(request.Context(), strings.TrimSpace(token))
 	}
 	if name, password, ok := request.BasicAuth(); ok {
 		return a.verifyLogin(request, name, password)
@@ -219,12 +237,14 @@ func (a *Authenticator) verifyLogin(request *http.Request, name, password string
 }
 
 // Bind returns a context that is cancelled, with the reason as its cause, when
-// the principal's token expires or is revoked, or its user is changed or
+// the principal's token expires or is revoked, its groups change, or its user is changed or
 // removed. The caller must call cancel.
 func (a *Authenticator) Bind(parent context.Context, principal *Principal) (ctx context.Context, cancel context.CancelFunc) {
 	cancelDeadline := func() {}
 	if principal.claims != nil {
 		parent, cancelDeadline = context.WithDeadlineCause(parent, principal.claims.ExpiresAt.Time, ErrExpired)
+	} else if principal.login != nil {
+		parent, cancelDeadline = context.WithDeadlineCause(parent, principal.login.ExpiresAt, ErrExpired)
 	}
 	bound := &binding{principal: principal}
 	ctx, bound.cancel = context.WithCancelCause(parent)
@@ -278,6 +298,13 @@ func (a *Authenticator) CheckPrincipal(principal *Principal) error {
 
 // checkPrincipal reports why a principal that was once authenticated no longer is.
 func (a *Authenticator) checkPrincipal(principal *Principal) error {
+	if principal.login != nil {
+		return a.checkProviderLogin(principal)
+	}
+	return cmp.Or(a.checkValidity(principal), a.checkGroups(principal))
+}
+
+func (a *Authenticator) checkValidity(principal *Principal) error {
 	if principal.HasSession() && a.sessions.hasEnded(principal.Name, principal.sessionID) {
 		return errSessionInvalid
 	}
@@ -296,7 +323,10 @@ func (a *Authenticator) beginManagement() (unlock func(), err error) {
 		return nil, fmt.Errorf("%w; this node is a %s", ErrNotHub, a.options.Role)
 	}
 	a.writeMutex <- struct{}{}
-	if err := a.replica.refresh(); err != nil {
+	if err = a.replica.refresh(); err == nil {
+		err = a.loadIdentity()
+	}
+	if err != nil {
 		a.unlockWrites()
 		return nil, err
 	}

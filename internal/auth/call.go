@@ -3,19 +3,18 @@ package auth
 import (
 	"bytes"
 	"context"
-	"io"
 	"net/http"
-
-	"github.com/go-json-experiment/json"
 
 	"github.com/portmere/coppice/internal/remote"
 )
 
-// maxReplyBytes exceeds the largest reply that callServer decodes, which holds a token.
-const maxReplyBytes = 2 * MaxTokenBytes
-
-// callServer sends the JSON in body to path on another server, and decodes a 200 response into reply.
+// callServer is CallServer for the replies of this package.
 func callServer(ctx context.Context, client *http.Client, method, serverURL, path string, header http.Header, body []byte, reply any) error {
+	return CallServer(ctx, client, method, serverURL, path, header, body, reply, MaxExchangeBytes)
+}
+
+// CallServer sends the JSON in body to path on another server, and decodes a 200 response of at most maxReplyBytes into reply.
+func CallServer(ctx context.Context, client *http.Client, method, serverURL, path string, header http.Header, body []byte, reply any, maxReplyBytes int64) error {
 	address, header, err := remote.SplitCredentials(serverURL, header)
 	if err != nil {
 		return err
@@ -30,11 +29,7 @@ func callServer(ctx context.Context, client *http.Client, method, serverURL, pat
 	if err != nil {
 		return err
 	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return remote.ReadStatusError(response)
-	}
-	return json.UnmarshalRead(io.LimitReader(response.Body, maxReplyBytes), reply)
+	return remote.DecodeReply(response, maxReplyBytes, reply)
 }
 
 func buildBearerHeader(token string) http.Header {

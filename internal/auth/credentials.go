@@ -4,7 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
+
+	"github.com/portmere/coppice/internal/auth/groups"
+	"github.com/portmere/coppice/internal/auth/statement"
 
 	"github.com/golang-jwt/jwt/v5"
 
@@ -19,6 +23,11 @@ type Credential struct {
 	Name   string `json:"name"`
 	Role   Role   `json:"role,omitempty"` // the default is that of the name's previous credential, or else RoleTablet
 	Grants Grants `json:"grants,omitempty"`
+	// Groups add their grants and upstreams. If it is nil, a replacement keeps those of the name's previous credential.
+	Groups []string `json:"groups,omitzero"`
+	// Forwarders names the depots that may forward the holder's moves of documents that they do not hold.
+	// If it is nil, a replacement keeps those of the name's previous credential.
+	Forwarders []string `json:"forwarders,omitzero"`
 }
 
 // Validate checks the name, the role and the grants.
@@ -26,23 +35,27 @@ func (c Credential) Validate() error {
 	if err := ValidateName(c.Name); err != nil {
 		return err
 	}
+	if err := validateForwarders(c.Forwarders); err != nil {
+		return err
+	}
 	switch c.Role {
 	case RoleHub:
-		if len(c.Grants) > 0 {
+		if len(c.Grants)+len(c.Groups) > 0 {
 			return errors.New("a hub has full access and takes no grants")
+		}
+	case RoleMetrics:
+		if len(c.Grants)+len(c.Groups) > 0 {
+			return errors.New("the role metrics takes no grants")
 		}
 	case "": // Issue validates again once it knows the role.
 	case RoleDepot, RoleTablet:
-		if len(c.Grants) == 0 {
-			return errors.New("a tablet or a depot needs at least one grant")
+		if len(c.Grants)+len(c.Groups) == 0 {
+			return errors.New("a tablet or a depot needs at least one grant or group")
 		}
 	default:
-		return fmt.Errorf("role %q is not tablet, depot or hub", c.Role)
+		return fmt.Errorf("role %q is not tablet, depot, hub or metrics", c.Role)
 	}
-	if size := len(c.Grants.encode()); size > maxGrantBytes {
-		return fmt.Errorf("the grants have %d bytes as JSON, above the limit of %d", size, maxGrantBytes)
-	}
-	return c.Grants.validate()
+	return c.Grants.validateWithSize()
 }
 
 // IssueRequest asks for one token per credential.
@@ -81,12 +94,13 @@ func (a *Authenticator) Issue(request IssueRequest) ([]IssuedCredential, error) 
 	issued := make([]IssuedCredential, len(request.Credentials))
 	names := make(map[string]bool, len(request.Credentials))
 	for index, credential := range request.Credentials {
-		if credential.Role == "" {
-			previous, err := readRecord[credentialRecord](a.replica.handle.Load(), credentialPrefix+credential.Name)
-			if err != nil {
-				return nil, err
-			}
-			credential.Role = cmp.Or(previous.value.Role, RoleTablet)
+		previous, err := readEnrolment(a.replica.handle.Load(), credential.Name)
+		if err != nil {
+			return nil, err
+		}
+		credential.Role = cmp.Or(credential.Role, previous.credential.value.Role, RoleTablet)
+		if credential.Groups == nil && previous.isActive() && credential.Role.takesGrants() {
+			credential.Groups = a.replica.groups.GetMembership(previous.credential.value.getSubject(credential.Name)).Groups
 		}
 		if err := credential.Validate(); err != nil {
 			return nil, fmt.Errorf("%w: credential %d: %w", ErrInvalidRequest, index+1, err)
@@ -95,11 +109,11 @@ func (a *Authenticator) Issue(request IssueRequest) ([]IssuedCredential, error) 
 			return nil, fmt.Errorf("%w: name %q appears twice", ErrInvalidRequest, credential.Name)
 		}
 		names[credential.Name] = true
-		enrolled, err := a.addEnrolment(&batch, credential, request.Replace)
+		enrolled, err := a.addEnrolment(&batch, previous, credential, request.Replace)
 		if err != nil {
 			return nil, err
 		}
-		if issued[index], err = signToken(a.signingKeys[0], enrolled, lifetime); err != nil {
+		if issued[index], err = a.signToken(enrolled, lifetime); err != nil {
 			return nil, err
 		}
 	}
@@ -114,72 +128,69 @@ func (a *Authenticator) Issue(request IssueRequest) ([]IssuedCredential, error) 
 type enrolment struct {
 	credential versioned[credentialRecord]
 	revocation versioned[revocationRecord]
-	// enrolledAt is that of the latest credential, or 0. It exceeds that of the record if a restore lost the latest one.
-	enrolledAt int64
 }
 
 func readEnrolment(handle *store.Handle, name string) (enrolment, error) {
 	credential, credentialErr := readRecord[credentialRecord](handle, credentialPrefix+name)
 	revocation, revocationErr := readRecord[revocationRecord](handle, revocationPrefix+name)
-	reissue, reissueErr := readRecord[SignedRevocation](handle, signedRevocationPrefix+reissuePrefix+name)
-	return enrolment{credential, revocation, max(credential.value.EnrolledAt, reissue.value.Before)}, errors.Join(credentialErr, revocationErr, reissueErr)
+	return enrolment{credential, revocation}, errors.Join(credentialErr, revocationErr)
 }
 
 func (e enrolment) isActive() bool {
-	return e.enrolledAt > 0 && e.enrolledAt >= e.revocation.value.EnrolledBefore
+	return e.credential.exists() && !e.revocation.value.covers(e.credential.value.EnrolledAt, e.credential.value.KnownRevocations)
 }
 
-// addRevocation revokes everything enrolled so far and returns the cut-off time.
-// The recorded times take precedence over the clock, so a revocation covers every
-// credential that this hub knows of even if the clocks of the hubs disagree.
-func (a *Authenticator) addRevocation(batch *recordBatch, e enrolment, isFinal bool) int64 {
-	cutoff := max(time.Now().UnixMilli()+1, e.enrolledAt+1, e.revocation.value.EnrolledBefore)
-	addUpdate(batch, e.revocation, revocationRecord{cutoff, isFinal})
-	a.addSignedRevocation(batch, e.revocation.id, cutoff)
-	return cutoff
+// computeCutoff returns a time after every enrolment of the name that this hub knows of, even if the clocks of the hubs disagree.
+func (e enrolment) computeCutoff() int64 {
+	return max(time.Now().UnixMilli(), e.credential.value.EnrolledAt, e.revocation.value.EnrolledBefore) + 1
 }
 
 // addEnrolment records credential, and returns the claims of its tokens.
-func (a *Authenticator) addEnrolment(batch *recordBatch, credential Credential, replace bool) (claims, error) {
+func (a *Authenticator) addEnrolment(batch *recordBatch, previous enrolment, credential Credential, replace bool) (claims, error) {
 	if a.findAccount(credential.Name) != nil {
 		return claims{}, fmt.Errorf("%w: %q is a user", ErrNameInUse, credential.Name)
 	}
-	previous, err := readEnrolment(a.replica.handle.Load(), credential.Name)
-	if err != nil {
+	if _, isGroup := a.replica.groups.GetGroup(credential.Name); isGroup && !previous.isActive() {
+		return claims{}, fmt.Errorf("%w: %q is a group", ErrNameInUse, credential.Name)
+	}
+	membership, err := readRecord[groupRecord](a.replica.handle.Load(), memberPrefix+credential.Name)
+	if err = cmp.Or(err, a.checkParents(credential.Groups, "")); err != nil {
 		return claims{}, err
 	}
-	enrolledAt := max(time.Now().UnixMilli(), previous.revocation.value.EnrolledBefore)
+	if credential.Forwarders == nil && previous.isActive() {
+		credential.Forwarders = previous.credential.value.Forwarders
+	}
+	stored, revocation := previous.credential.value, previous.revocation.value
+	enrolledAt, validSince := max(time.Now().UnixMilli(), revocation.EnrolledBefore, stored.EnrolledAt+1), max(1, revocation.EnrolledBefore)
+	if replace {
+		// A token is valid without its record, which a restore may have lost or another hub may hold.
+		enrolledAt = previous.computeCutoff()
+		addUpdate(batch, previous.revocation, revocationRecord{EnrolledBefore: enrolledAt, FinalRevocations: revocation.FinalRevocations})
+	}
+	enrolledAt = max(enrolledAt, membership.value.UpdatedAt+1)
+	// The servers of a group learn from this record which further channels its member reads.
+	if membership.exists() || len(credential.Groups) > 1 || len(credential.Groups) > 0 && (len(credential.Grants) > 0 || credential.Role == RoleDepot) {
+		addUpdate(batch, membership, groupRecord{groups.Record{Definition: groups.Definition{Grants: credential.Grants, Groups: credential.Groups}, UpdatedAt: enrolledAt}})
+	}
 	var former []formerGrants
-	validSince := max(1, previous.revocation.value.EnrolledBefore)
 	if previous.isActive() {
 		if !replace {
 			return claims{}, fmt.Errorf("%w: %q already has a credential; replace or revoke it", ErrNameInUse, credential.Name)
 		}
-		stored, finalCutoff := previous.credential.value, a.replica.signedRevocations.getCutoff(finalRevocationPrefix+credential.Name)
-		enrolledAt, validSince = a.addRevocation(batch, previous, false), max(1, stored.ValidSince, finalCutoff)
-		// A replacement that a restore has lost was enrolled at the cut-off time of its revocation.
-		wasOnlyReplaced := previous.enrolledAt == previous.revocation.value.EnrolledBefore && finalCutoff <= stored.EnrolledAt
-		if previous.enrolledAt == stored.EnrolledAt || wasOnlyReplaced && time.Since(time.UnixMilli(previous.enrolledAt)) < FormerGrantLifetime {
-			former = previous.credential.value.listReplacedGrants(credential.Grants, enrolledAt)
-		}
-	} else if replace {
-		// A token is valid without its record, which a restore may have lost or another hub may hold.
-		addUpdate(batch, previous.revocation, revocationRecord{EnrolledBefore: enrolledAt})
-		a.addSignedRevocation(batch, previous.revocation.id, enrolledAt)
+		stored.Grants, stored.FormerGrants = a.resolveCredential(credential.Name, stored).grants, append(a.listFormerGroupGrants(credential.Name, stored), stored.FormerGrants...)
+		next := a.replica.groups.Resolve(groups.Subject{Definition: groups.Definition{Grants: credential.Grants, Groups: credential.Groups}})
+		validSince, former = max(1, stored.ValidSince), stored.listReplacedGrants(next.Grants, enrolledAt)
 	}
-	if previous.enrolledAt > 0 && !previous.isActive() {
-		a.addSignedRevocation(batch, finalRevocationPrefix+credential.Name, validSince)
-	}
-	if previous.enrolledAt > 0 {
-		a.addSignedRevocation(batch, reissuePrefix+credential.Name, enrolledAt)
-	}
+	knownRevocations := statement.Version{}.Join(revocation.FinalRevocations)
 	addUpdate(batch, previous.credential, credentialRecord{
-		Role: credential.Role, Grants: credential.Grants, EnrolledAt: enrolledAt,
+		Role: credential.Role, Grants: credential.Grants, Groups: credential.Groups, Forwarders: credential.Forwarders, EnrolledAt: enrolledAt,
 		IssuerKeyID: a.signingKeys[0].id, FormerGrants: former, ValidSince: validSince, IsReplacement: replace,
+		KnownRevocations: knownRevocations,
 	})
 	return claims{
 		RegisteredClaims: jwt.RegisteredClaims{Subject: credential.Name},
-		Role:             credential.Role, Grants: tokenGrants{listed: credential.Grants}, EnrolledAt: enrolledAt, FormerGrants: former,
+		Role:             credential.Role, Grants: tokenGrants{listed: credential.Grants}, Groups: credential.Groups, EnrolledAt: enrolledAt, FormerGrants: former,
+		KnownRevocations: knownRevocations,
 	}, nil
 }
 
@@ -187,7 +198,7 @@ func (a *Authenticator) addEnrolment(batch *recordBatch, credential Credential, 
 // its sessions. An unknown name is refused, as a likely typing mistake, unless
 // force is set for a credential whose record has not reached this hub.
 func (a *Authenticator) Revoke(name string, force bool) error {
-	if err := ValidateName(name); err != nil {
+	if err := validateRevokedName(name); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
 	unlock, err := a.beginManagement()
@@ -199,11 +210,14 @@ func (a *Authenticator) Revoke(name string, force bool) error {
 	if err != nil {
 		return err
 	}
-	if previous.enrolledAt == 0 && !force {
+	providerName, _, isProviderUser := strings.Cut(name, ":")
+	if !previous.credential.exists() && !force && (!isProviderUser || a.replica.getProvider(providerName) == nil) {
 		return fmt.Errorf("credential %q: %w; if another hub issued it recently, force the revocation", name, ErrNotFound)
 	}
 	var batch recordBatch
-	a.addRevocation(&batch, previous, true)
+	addUpdate(&batch, previous.revocation, revocationRecord{
+		EnrolledBefore: previous.computeCutoff(), IsFinal: true, FinalRevocations: previous.revocation.value.FinalRevocations.Advance(a.replica.getWriterID()),
+	})
 	if err := a.replica.commit(&batch); err != nil {
 		return err
 	}
@@ -216,8 +230,6 @@ type CredentialInfo struct {
 	Credential
 	EnrolledAt time.Time `json:"enrolled_at"`
 	Revoked    bool      `json:"revoked"`
-	// IsRecordLost tells that a restore lost the grants. The token holds them, and stays valid.
-	IsRecordLost bool `json:"record_lost,omitzero"`
 	// IsKeyRevoked tells, for the credential of the only hub, that the key of its unused token was revoked.
 	IsKeyRevoked bool `json:"key_revoked,omitzero"`
 }
@@ -229,19 +241,29 @@ func (a *Authenticator) ListCredentials() ([]CredentialInfo, error) {
 	}
 	credentials := []CredentialInfo{}
 	err := listRecords(a.replica.handle.Load(), credentialPrefix, func(name string, stored credentialRecord) {
-		enrolledAt := max(stored.EnrolledAt, a.replica.signedRevocations.getCutoff(reissuePrefix+name))
+		membership := a.replica.groups.GetMembership(stored.getSubject(name))
 		info := CredentialInfo{
-			Credential: Credential{Name: name, Role: stored.Role}, EnrolledAt: time.UnixMilli(enrolledAt).UTC(),
-			Revoked: a.replica.isRevoked(name, enrolledAt), IsRecordLost: enrolledAt > stored.EnrolledAt,
+			Credential: Credential{Name: name, Role: stored.Role, Grants: membership.Grants, Groups: membership.Groups, Forwarders: stored.Forwarders}, EnrolledAt: time.UnixMilli(stored.EnrolledAt).UTC(),
+			Revoked: a.replica.isRevoked(name, stored.EnrolledAt, stored.KnownRevocations),
 		}
-		if name == a.options.NodeName && stored.Role == RoleHub && !a.replica.hasOtherIssuer(name) {
+		if name == a.options.NodeName && stored.Role == RoleHub && *a.ownToken.Load() == "" {
 			key, _ := a.replica.getKey(stored.IssuerKeyID)
 			info.IsKeyRevoked = key.Revoked
-		}
-		if !info.IsRecordLost {
-			info.Grants = stored.Grants
 		}
 		credentials = append(credentials, info)
 	})
 	return credentials, err
+}
+
+// readCredential returns the zero record if name has none that is intact.
+func (a *Authenticator) readCredential(name string) (credentialRecord, error) {
+	var stored versioned[credentialRecord]
+	var err error
+	if a.replica.source != nil && ValidateName(name) == nil {
+		stored, err = readRecord[credentialRecord](a.replica.handle.Load(), credentialPrefix+name)
+	}
+	if errors.Is(err, store.ErrClosed) || errors.Is(err, store.ErrUnavailable) {
+		return credentialRecord{}, err
+	}
+	return stored.value, nil
 }

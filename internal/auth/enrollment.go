@@ -45,17 +45,14 @@ func ParseEnrollment(text string) (e Enrollment, err error) {
 	return e, nil
 }
 
-// GetReadChannels returns the channels that the token claims to read in database.
-func (e Enrollment) GetReadChannels(database string) ([]string, error) {
+// CheckReadGrant fails if the token shows that its credential reads no channel of database.
+func (e Enrollment) CheckReadGrant(database string) error {
 	parsed, isToken := parseUnverified(e.Token)
-	switch grant, isGranted := parsed.Grants.listed[database]; {
-	case !isToken:
-		return nil, errors.New("the token of the enrollment string is damaged")
-	case parsed.Grants.digest != "":
-		return nil, fmt.Errorf("the credential %q has too many channels for an enrollment string; set a link with its token and channels", parsed.Subject)
-	case !isGranted || len(grant.Read) == 0:
-		return nil, fmt.Errorf("the credential %q reads no channel of database %q; it has grants in %q", parsed.Subject, database, slices.Sorted(maps.Keys(parsed.Grants.listed)))
-	default:
-		return grant.Read, nil
+	if !isToken {
+		return errors.New("the token of the enrollment string is damaged")
 	}
+	if len(parsed.Groups) == 0 && parsed.Grants.digest == "" && len(parsed.Grants.listed[database].Read) == 0 {
+		return fmt.Errorf("the credential %q reads no channel of database %q; it has grants in %q", parsed.Subject, database, slices.Sorted(maps.Keys(parsed.Grants.listed)))
+	}
+	return nil
 }

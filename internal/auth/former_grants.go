@@ -83,21 +83,27 @@ func (r credentialRecord) findByDigest(digest string) (grants Grants, isFound bo
 	return nil, false
 }
 
-// resolveFormerGrants replaces each digest in former with the result of findGrants, and omits those without one.
-func (a *Authenticator) resolveFormerGrants(name string, former []formerGrants) (resolved []formerGrants, err error) {
+// resolveFormerGrants replaces each digest in former with the grants that r has or had, and omits the others.
+func (r credentialRecord) resolveFormerGrants(former []formerGrants) (resolved []formerGrants) {
 	for _, f := range former {
 		if f.Digest == "" {
 			resolved = append(resolved, f)
-		} else if grants, isFound, err := a.findGrants(name, f.Digest); err != nil {
-			return nil, err
-		} else if isFound {
+		} else if grants, isFound := r.findByDigest(f.Digest); isFound {
 			resolved = append(resolved, formerGrants{Grants: grants, ReplacedAt: f.ReplacedAt})
 		}
 	}
-	return resolved, nil
+	return resolved
 }
 
-// FormerAccess is what a replaced credential could do in one database.
+// listFormerGroupGrants returns the unexpired grants that changes of groups have replaced since stored was issued, newest first.
+func (a *Authenticator) listFormerGroupGrants(name string, stored credentialRecord) (former []formerGrants) {
+	for _, f := range a.replica.groups.ListFormerGrants(stored.getSubject(name), time.Now().Add(-FormerGrantLifetime).UnixMilli()) {
+		former = append(former, formerGrants{Grants: f.Grants, ReplacedAt: f.ReplacedAt})
+	}
+	return former
+}
+
+// FormerAccess is what a replaced or moved credential could do in one database.
 type FormerAccess struct {
 	store.Access
 	// ReplacedAt is in Unix milliseconds, and increases with each replacement of a name.
@@ -108,14 +114,18 @@ type FormerAccess struct {
 // returns none unless current is the access of the latest credential of its name.
 func (a *Authenticator) ListFormerAccess(database string, current store.Access) ([]FormerAccess, error) {
 	stored, err := a.readCredential(current.Name)
-	if err != nil || len(stored.FormerGrants) == 0 || a.replica.isRevoked(current.Name, stored.EnrolledAt) {
+	if err != nil || stored.EnrolledAt == 0 || a.replica.isRevoked(current.Name, stored.EnrolledAt, stored.KnownRevocations) {
 		return nil, err
 	}
-	if latest, _ := (&Principal{Name: current.Name, Role: stored.Role, grants: stored.Grants}).Access(database); !reflect.DeepEqual(latest, current) {
+	replaced := append(a.listFormerGroupGrants(current.Name, stored), stored.FormerGrants...)
+	if len(replaced) == 0 {
+		return nil, nil
+	}
+	if latest, _ := a.resolveCredential(current.Name, stored).Access(database); !reflect.DeepEqual(latest, current) {
 		return nil, nil
 	}
 	var former []FormerAccess
-	for _, f := range stored.FormerGrants {
+	for _, f := range replaced {
 		if access, ok := (&Principal{Name: current.Name, grants: f.Grants}).Access(database); ok && !f.hasExpired() {
 			former = append(former, FormerAccess{access, f.ReplacedAt})
 		}

@@ -99,7 +99,7 @@ func TestRepeatedReplacementAfterARestoreKeepsFormerGrants(t *testing.T) {
 			time.Sleep(time.Second)
 			_, err := hub.Issue(request)
 			require.NoError(t, err)
-			returnSignedRevocations(t, copyNode(t, hub, RoleDepot), restored)
+			returnStatements(t, copyNode(t, hub, RoleDepot), restored)
 			issued, err := restored.Issue(request)
 			require.NoError(t, err)
 			access, _ := requireValidToken(t, restored, issued[0].Token).Access("orders")

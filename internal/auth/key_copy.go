@@ -10,7 +10,7 @@ import (
 	"github.com/portmere/coppice/internal/store"
 )
 
-// A depot cannot return the key of its own token, so a hub keeps the records of the keys at
+// A hub may have no peer or depot that could return its keys, so it keeps the records of the keys at
 // store.PublicKeysKey too, which outlasts a rebuild.
 
 // reconcileKeyCopy publishes the keys, retirements and revocations that only the copy has, and then
@@ -40,7 +40,7 @@ func (a *Authenticator) reconcileKeyCopy() error {
 		return err
 	}
 	for _, id := range a.replica.listKeyIDs() {
-		if key, isKnown := a.replica.getKey(id); isKnown {
+		if key, isKnown := a.replica.getKey(id); isKnown || key.Revoked {
 			copied[id] = key.mergeConflict(copied[id])
 		}
 	}

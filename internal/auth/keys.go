@@ -4,14 +4,14 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"crypto/rand"
-	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
 	"regexp"
 	"slices"
 	"time"
+
+	"github.com/portmere/coppice/internal/auth/statement"
 )
 
 // signingKeyCount covers the current key and the next one. The next key is
@@ -27,13 +27,10 @@ type signingKey struct {
 
 func newSigningKey(seed []byte) signingKey {
 	privateKey := ed25519.NewKeyFromSeed(seed)
-	return signingKey{id: computeKeyID(privateKey[ed25519.SeedSize:]), privateKey: privateKey}
+	return signingKey{id: statement.ComputeKeyID(privateKey[ed25519.SeedSize:]), privateKey: privateKey}
 }
 
-func computeKeyID(publicKey []byte) string {
-	digest := sha256.Sum256(publicKey)
-	return hex.EncodeToString(digest[:8])
-}
+func (k signingKey) getPublicKey() []byte { return k.privateKey[ed25519.SeedSize:] }
 
 func generateSecret() []byte {
 	secret := make([]byte, 32)
@@ -61,19 +58,16 @@ func (a *Authenticator) prepareSigningKeys() error {
 		}
 	}
 	var batch recordBatch
-	for index, key := range keys {
+	now := time.Now().UTC()
+	for _, key := range keys {
 		if _, ok := a.replica.getKey(key.id); !ok {
-			record := keyRecord{PublicKey: key.privateKey[ed25519.SeedSize:], Issuer: a.options.NodeName, CreatedAt: getCurrentSecond()}
-			if index > 0 {
-				record.Endorsement = keys[index-1].endorseKey(record)
-			}
-			addUpdate(&batch, versioned[keyRecord]{id: keyPrefix + key.id}, record)
+			record := keyRecord{PublicKey: key.getPublicKey(), Issuer: a.options.NodeName, CreatedAt: now}
+			addUpdate(&batch, versioned[keyRecord]{storedRecord: storedRecord{id: keyPrefix + key.id}}, record)
 		}
 	}
 	if err := a.replica.commit(&batch); err != nil {
 		return err
 	}
-	a.attestationSigner.Store(&AttestationSigner{keyPrefix + keys[0].id, keys[0].privateKey})
 	if len(batch.edits) == 0 {
 		return nil
 	}
@@ -99,28 +93,24 @@ func (a *Authenticator) RotateKey() (keyID string, err error) {
 	return a.signingKeys[0].id, nil
 }
 
-// RevokeKey invalidates every token signed by a key of any hub. A hub that has lost records
-// accepts any well-formed keyID, because depots may hold keys that it lacks. One that started
-// empty cannot tell whether it has, so it signs that revocation too, but returns ErrNotFound.
+// RevokeKey invalidates every token of a signing key, or ends the trust in an identity key. Other servers or a token may
+// hold a key that this hub lacks, so it stores the revocation of any well-formed keyID, but returns ErrNotFound for an unknown one.
 func (a *Authenticator) RevokeKey(keyID string) error {
 	unlock, err := a.beginManagement()
 	if err != nil {
 		return err
 	}
 	defer unlock()
-	if err := a.updateLossTime(); err != nil {
+	if !keyIDPattern.MatchString(keyID) {
+		return fmt.Errorf("key %q: %w", keyID, ErrNotFound)
+	}
+	if err := a.updateKey(keyID, func(key *keyRecord) { key.Revoked = true }); err != nil {
 		return err
 	}
-	err = a.updateKey(keyID, func(key *keyRecord) { key.Revoked = true })
-	if !errors.Is(err, ErrNotFound) || a.lossTime.Load() == 0 || !keyIDPattern.MatchString(keyID) {
-		return err
+	if _, isKnown := a.replica.getKey(keyID); !isKnown && a.replica.listPins()[keyID].PublicKey == nil {
+		return fmt.Errorf("key %q: %w on this hub; if the id is right, the key is revoked all the same", keyID, ErrNotFound)
 	}
-	var batch recordBatch
-	a.addSignedRevocation(&batch, keyPrefix+keyID, time.Now().UnixMilli())
-	if commitError := a.replica.commit(&batch); commitError != nil || !a.isFirstCatchUp {
-		return commitError
-	}
-	return fmt.Errorf("%w on this hub; check the id with `key list` on a depot, which revokes the key if it has it", err)
+	return nil
 }
 
 func (a *Authenticator) updateKey(keyID string, update func(*keyRecord)) error {
@@ -128,15 +118,9 @@ func (a *Authenticator) updateKey(keyID string, update func(*keyRecord)) error {
 	if err != nil {
 		return err
 	}
-	if !key.exists() {
-		return fmt.Errorf("signing key %q: %w", keyID, ErrNotFound)
-	}
 	update(&key.value)
 	var batch recordBatch
 	addUpdate(&batch, key, key.value)
-	if key.value.Revoked {
-		a.addSignedRevocation(&batch, key.id, time.Now().UnixMilli())
-	}
 	if err := a.replica.commit(&batch); err != nil {
 		return err
 	}
@@ -156,11 +140,15 @@ type KeyInfo struct {
 func (a *Authenticator) ListKeys() ([]KeyInfo, error) {
 	a.writeMutex <- struct{}{}
 	defer a.unlockWrites()
-	keys := []KeyInfo{}
-	err := listRecords(a.replica.handle.Load(), keyPrefix, func(id string, key keyRecord) {
-		info := KeyInfo{ID: id, Issuer: key.Issuer, CreatedAt: key.CreatedAt, Status: "active"}
+	keys, err := []KeyInfo{}, a.replica.refresh()
+	for _, id := range a.replica.listKeyIDs() {
+		key, isKnown := a.replica.getKey(id)
+		if !isKnown {
+			continue
+		}
+		info := KeyInfo{ID: id, Issuer: key.Issuer, CreatedAt: key.CreatedAt.Truncate(time.Second), Status: "active"}
 		switch {
-		case key.Revoked, a.replica.signedRevocations.getCutoff(keyPrefix+id) > 0:
+		case key.Revoked:
 			info.Status = "revoked"
 		case !key.RetiredAt.IsZero():
 			info.Status = "retired"
@@ -168,6 +156,6 @@ func (a *Authenticator) ListKeys() ([]KeyInfo, error) {
 			info.Status = "current"
 		}
 		keys = append(keys, info)
-	})
+	}
 	return keys, err
 }

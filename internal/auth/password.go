@@ -118,11 +118,9 @@ func (a *Authenticator) verifyAccount(request *http.Request, user *account, pass
 		return nil, err
 	}
 	if user.verifiedDigest.Load() == nil && user != a.unknownUser {
-		hash, err := a.computePasswordHash(request.Context(), password, user.record.Salt)
-		if err != nil {
+		if isValid, err := a.matchPassword(request.Context(), user, password); err != nil {
 			return nil, err
-		}
-		if hmac.Equal(hash, user.record.PasswordHash) {
+		} else if isValid {
 			user.verifiedDigest.Store(&digest)
 		}
 	}

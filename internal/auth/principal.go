@@ -9,6 +9,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/portmere/coppice/internal/auth/groups"
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -23,7 +24,11 @@ const (
 	RoleDepot Role = "depot"
 	// RoleTablet has its grants only.
 	RoleTablet Role = "tablet"
+	// RoleMetrics is for a monitoring system, which may only read the metrics of hubs and depots.
+	RoleMetrics Role = "metrics"
 )
+
+func (r Role) takesGrants() bool { return r == RoleTablet || r == RoleDepot }
 
 // AllChannels in a Grant matches every document, including those without channels.
 const AllChannels = "*"
@@ -32,10 +37,7 @@ const AllChannels = "*"
 const MaxNameBytes = 128
 
 // Grant lists the channels of one database that a principal may read and write.
-type Grant struct {
-	Read  []string `json:"read,omitempty"`
-	Write []string `json:"write,omitempty"`
-}
+type Grant = groups.Grant
 
 // Grants maps database names to grants.
 type Grants map[string]Grant
@@ -49,8 +51,13 @@ type Principal struct {
 	IsReadOnly bool
 
 	grants  Grants
-	claims  *claims  // set for a token
-	account *account // set for a user
+	claims  *claims        // set for a token
+	account *account       // set for a user
+	login   *providerLogin // set for a provider's user
+	// subject is the credential as it was issued, and resolution what it had at groupRevision. A user with a password has neither.
+	subject       groups.Subject
+	resolution    *groups.Resolution
+	groupRevision uint64
 	// isRecordChecked is set for a token whose grants are known; see RestoreCredential.
 	isRecordChecked *atomic.Bool
 	// sessionID and sessionExpiry describe the cookie that authenticated the request, if any.
@@ -90,6 +97,13 @@ func (p *Principal) Access(database string) (access store.Access, ok bool) {
 		access.Write = slices.Clone(grant.Write)
 	}
 	return access, ok
+}
+
+func (g Grants) validateWithSize() error {
+	if size := len(g.encode()); size > maxGrantBytes {
+		return fmt.Errorf("the grants have %d bytes as JSON, above the limit of %d", size, maxGrantBytes)
+	}
+	return g.validate()
 }
 
 // validate rejects grants that could never match, which are input mistakes.

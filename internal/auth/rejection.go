@@ -4,13 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
-	"strings"
 
 	"github.com/portmere/coppice/internal/remote"
 )
 
-// Every release puts these words into the reason of a 401.
+// A node of release 0.4.0 looks for these words in the reason of a 401.
 const (
 	revokedReason = "was revoked"
 	expiredReason = "the token has expired"
@@ -27,6 +25,19 @@ type rejectionError struct{ failure, cause error }
 
 func (e rejectionError) Error() string   { return e.failure.Error() }
 func (e rejectionError) Unwrap() []error { return []error{e.failure, e.cause} }
+
+// GetErrorCode returns the code with which a server reports err.
+func GetErrorCode(err error) remote.ErrorCode {
+	switch {
+	case errors.Is(err, ErrRevoked):
+		return remote.CodeRevoked
+	case errors.Is(err, ErrExpired):
+		return remote.CodeExpired
+	case errors.Is(err, errKeyUnknown):
+		return remote.CodeKeyUnknown
+	}
+	return remote.CodeOther
+}
 
 // ClassifyRejection makes a failure that holds a server's 401 wrap ErrRevoked, ErrExpired or else ErrUnauthorized.
 // It returns any other failure unchanged.
@@ -45,9 +56,9 @@ func findRejectionCause(failure error) (cause error) {
 		switch {
 		case failure.StatusCode != http.StatusUnauthorized:
 			return nil
-		case strings.HasSuffix(failure.Reason, revokedReason):
+		case failure.Code == remote.CodeRevoked:
 			return ErrRevoked
-		case strings.Contains(failure.Reason, expiredReason):
+		case failure.Code == remote.CodeExpired:
 			return ErrExpired
 		}
 		return ErrUnauthorized
@@ -61,55 +72,4 @@ func findRejectionCause(failure error) (cause error) {
 		return findRejectionCause(failure.Unwrap())
 	}
 	return cause
-}
-
-// IsKeyUnknown reports whether failure holds the refusal of a server that lacks the signing key of a token.
-func IsKeyUnknown(failure error) bool {
-	response, isResponse := errors.AsType[*remote.StatusError](failure)
-	return isResponse && response.Reason == errKeyUnknown.Error()
-}
-
-// IsAlternativeOf reports whether candidate is a token of the same credential as token, with another signing key.
-func IsAlternativeOf(candidate, token string) bool {
-	other, isOtherValid := parseUnverified(candidate)
-	parsed, isValid := parseUnverified(token)
-	return isOtherValid && isValid && other.Subject == parsed.Subject && other.EnrolledAt == parsed.EnrolledAt && other.keyID != parsed.keyID
-}
-
-// HaveSameSigningKey is false if either token is malformed.
-func HaveSameSigningKey(token, otherToken string) bool {
-	other, isOtherValid := parseUnverified(otherToken)
-	parsed, isValid := parseUnverified(token)
-	return isOtherValid && isValid && other.keyID == parsed.keyID
-}
-
-// maxDescribedKeyCount keeps the result of describeRevokedKeys within the part of a refusal that a hub retains.
-const maxDescribedKeyCount = 4
-
-// describeRevokedKeys continues the refusal of a hub's token with the newest revoked keys, because that hub can
-// no longer receive their records. It returns "" for any other role.
-func (a *Authenticator) describeRevokedKeys(token *claims) string {
-	if token.Role != RoleHub {
-		return ""
-	}
-	// A hub's node name, which is the issuer of its keys, need not be the name of its credential.
-	var ownClauses, otherClauses []string
-	for _, id := range a.replica.listKeyIDs() {
-		clause := "; key " + id + " " + revokedReason
-		switch key, _ := a.replica.getKey(id); {
-		case !key.Revoked || !key.RetiredAt.IsZero() || id == token.keyID:
-		case key.Issuer == token.Subject:
-			ownClauses = append(ownClauses, clause)
-		default:
-			otherClauses = append(otherClauses, clause)
-		}
-	}
-	clauses := slices.Concat(otherClauses, ownClauses)
-	return strings.Join(clauses[max(0, len(clauses)-maxDescribedKeyCount):], "")
-}
-
-// NamesCurrentKeyAsRevoked reports whether reason quotes a server whose refusal of a token names this hub's signing key as revoked.
-func (a *Authenticator) NamesCurrentKeyAsRevoked(reason string) bool {
-	signer := a.attestationSigner.Load()
-	return signer != nil && strings.Contains(reason, strings.TrimPrefix(signer.recordID, keyPrefix)+" "+revokedReason)
 }

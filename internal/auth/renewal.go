@@ -35,7 +35,7 @@ func (a *Authenticator) Renew(ctx context.Context, principal *Principal) (Issued
 	if err := errors.Join(a.checkClaims(current), a.prepareSigningKeys()); err != nil {
 		return IssuedCredential{}, err
 	}
-	return signToken(a.signingKeys[0], *current, current.getLifetime())
+	return a.signToken(*current, current.getLifetime())
 }
 
 // RenewOwnToken is Renew for the token with which this hub connects to its peers, which may have expired. It must not be a client's.
@@ -59,9 +59,7 @@ func (a *Authenticator) forwardToHub(path string, client *claims, forward func(t
 		return ErrRenewalUnavailable
 	}
 	defer a.forwardedNames.Delete(client.Subject + path)
-	if err := forward(client.token); errors.Is(err, ErrKeyRegistered) {
-		return ErrKeyRegistered
-	} else if err != nil {
+	if err := forward(client.token); err != nil {
 		// The cause can name the upstream's address, which the device need not know.
 		a.options.Logger.Warn("request was not forwarded to a hub", "path", path, "name", client.Subject, "error", err)
 		return ErrRenewalUnavailable
@@ -118,18 +116,28 @@ func GetName(token string) string {
 	return parsed.Subject
 }
 
+// IdentifyCredential returns a text that all renewals of token have in common, and that no other credential has.
+func IdentifyCredential(token string) string {
+	parsed, _ := parseUnverified(token)
+	return fmt.Sprint(parsed.Subject, ":", parsed.EnrolledAt)
+}
+
 // GetRole returns the role that token claims, or "" if it is not a token.
 func GetRole(token string) Role {
 	parsed, _ := parseUnverified(token)
 	return parsed.Role
 }
 
-// IsServerMissingKey tells whether reason, with which a server rejected token, says only that the
-// server lacks a signing key that records, the database DatabaseName, holds as valid.
-func IsServerMissingKey(records *store.Database, token, reason string) bool {
+// HasValidSigningKey tells whether records, the database DatabaseName, holds the key that has signed token as valid.
+func HasValidSigningKey(records *store.Database, token string) bool {
 	parsed, _ := parseUnverified(token)
 	key, _ := readRecord[keyRecord](records.WithAccess(store.FullAccess), keyPrefix+parsed.keyID)
-	return reason == errKeyUnknown.Error() && key.exists() && !key.value.Revoked
+	return key.exists() && !key.value.Revoked
+}
+
+// LacksSigningKey tells whether credential is a token for which HasValidSigningKey is false.
+func LacksSigningKey(records *store.Database, credential string) bool {
+	return isToken(credential) && !HasValidSigningKey(records, credential)
 }
 
 // IsRenewalOf reports whether candidate is a later token of the same credential as token.

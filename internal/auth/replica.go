@@ -1,52 +1,67 @@
 package auth
 
 import (
-	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math"
 	"reflect"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
+
+	"github.com/portmere/coppice/internal/auth/groups"
+	"github.com/portmere/coppice/internal/auth/provider"
+	"github.com/portmere/coppice/internal/auth/statement"
 
 	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/store"
 )
 
-const (
-	feedPageSize = 4096
-	retryDelay   = time.Second
-)
+const feedPageSize = 4096
 
-// replica is the in-memory copy of the keys, revocations and users in DatabaseName.
+// replica is the in-memory copy of the pins, keys, revocations, groups and users in DatabaseName.
 type replica struct {
 	source   *store.Store // nil on a tablet, whose replica stays empty
+	isDepot  bool
 	handle   atomic.Pointer[store.Handle]
 	logger   *slog.Logger
 	onChange func() // called after a refresh that applied a record
 	// onRead is called after a refresh that read any record, also a credential.
 	onRead func()
+	// onAdminChange is called after a user was applied whose record lacks the password hash.
+	onAdminChange func()
+	// identity is the identity key of a hub.
+	identity atomic.Pointer[signingKey]
 
 	// refreshMutex is a channel because reads wait for fsync, for which a simulated clock must advance.
 	refreshMutex    chan struct{}
 	appliedSequence atomic.Uint64
 
-	mutex         sync.RWMutex
-	keys          map[string]keyRecord
-	revokedBefore map[string]int64
-	accounts      map[string]*account
-	// signedRevocations overrides the three maps.
-	signedRevocations signedRevocationSet
+	groups groups.Directory
+
+	mutex       sync.RWMutex
+	pins        map[string]pinRecord // by record id
+	keys        map[string]keyRecord
+	revocations map[string]revocationRecord
+	accounts    map[string]*account
+	providers   map[string]*provider.Verifier
+	// userWithdrawals holds userRecord.getLastWithdrawal by name, and cutoffs holds cutoffRecord.Before by target.
+	userWithdrawals, cutoffs map[string]int64
+	// statements holds, by record id, the signed statements from which the maps were read. statementsBeforeRepair
+	// is its value when the store last reopened, and stays in force whatever the repair has lost.
+	statements, statementsBeforeRepair map[string][]statement.Statement
 }
 
-func newReplica(logger *slog.Logger, onChange, onRead func()) *replica {
+func newReplica(logger *slog.Logger, onChange, onRead, onAdminChange func()) *replica {
 	return &replica{
-		logger: logger, onChange: onChange, onRead: onRead, refreshMutex: make(chan struct{}, 1),
-		signedRevocations: signedRevocationSet{byRecordID: map[string]SignedRevocation{}},
-		keys:              map[string]keyRecord{}, revokedBefore: map[string]int64{}, accounts: map[string]*account{},
+		logger: logger, onChange: onChange, onRead: onRead, onAdminChange: onAdminChange, refreshMutex: make(chan struct{}, 1),
+		pins: map[string]pinRecord{}, keys: map[string]keyRecord{}, revocations: map[string]revocationRecord{}, accounts: map[string]*account{},
+		providers:       map[string]*provider.Verifier{},
+		userWithdrawals: map[string]int64{}, cutoffs: map[string]int64{}, statements: map[string][]statement.Statement{},
 	}
 }
 
@@ -63,39 +78,6 @@ func (r *replica) open(source *store.Store) error {
 	return r.refresh()
 }
 
-// followChanges applies replicated changes as they arrive, which ends the sessions that they
-// invalidate. After the store has reopened, it calls onReopen until that succeeds.
-func (r *replica) followChanges(ctx context.Context, onReopen func() error) {
-	followed := r.handle.Load().Database()
-	for ctx.Err() == nil {
-		database := r.handle.Load().Database()
-		watcher := database.Watch(nil)
-		for r.refresh() == nil {
-			if database != followed && onReopen() == nil {
-				followed = database
-			}
-			if database != followed || !waitForChange(ctx, database, watcher) {
-				break
-			}
-		}
-		watcher.Close()
-		select {
-		case <-time.After(retryDelay):
-		case <-ctx.Done():
-		}
-	}
-}
-
-func waitForChange(ctx context.Context, database *store.Database, watcher *store.Watcher) bool {
-	select {
-	case <-watcher.C:
-		return true
-	case <-database.Closed():
-	case <-ctx.Done():
-	}
-	return false
-}
-
 // reopenDatabase follows the store to its next engine. A repair may have lost or reverted any record
 // and lowered the sequence, so every record is read again. It requires refreshMutex.
 func (r *replica) reopenDatabase() error {
@@ -103,18 +85,10 @@ func (r *replica) reopenDatabase() error {
 	if err != nil {
 		return err
 	}
-	var ids []string
-	r.mutex.RLock()
-	for keyID := range r.keys {
-		ids = append(ids, keyPrefix+keyID)
-	}
-	for name := range r.accounts {
-		ids = append(ids, userPrefix+name)
-	}
-	for name := range r.revokedBefore {
-		ids = append(ids, revocationPrefix+name)
-	}
-	r.mutex.RUnlock()
+	r.mutex.Lock()
+	r.statementsBeforeRepair = maps.Clone(r.statements)
+	ids := slices.Sorted(maps.Keys(r.statements))
+	r.mutex.Unlock()
 	handle := database.WithAccess(store.FullAccess)
 	if err := r.applyRecords(handle, ids); err != nil {
 		return err
@@ -142,31 +116,14 @@ func (r *replica) refresh() error {
 		}
 	}
 	handle := r.handle.Load()
-	for target := handle.Database().DurableSequence(); r.appliedSequence.Load() < target; {
-		page, err := handle.Scan(store.ScanOptions{Cursors: []store.Cursor{{After: r.appliedSequence.Load()}}, Limit: feedPageSize})
-		if err != nil {
-			return fmt.Errorf("read the changes of %s: %w", DatabaseName, err)
-		}
-		ids := make([]string, len(page.Entries))
-		for index, entry := range page.Entries {
-			ids[index] = entry.ID
-		}
-		if err := r.applyRecords(handle, ids); err != nil {
-			return err // The next refresh reads this page again.
-		}
-		if page.Complete {
-			page.Through = max(page.Through, target)
-		}
-		r.appliedSequence.Store(page.Through)
-	}
-	return nil
+	return scanChanges(handle, &r.appliedSequence, func(ids []string) error { return r.applyRecords(handle, ids) })
 }
 
 func (r *replica) applyRecords(handle *store.Handle, ids []string) error {
 	isChanged := false
 	for _, id := range ids {
 		isApplied, err := r.applyRecord(handle, id)
-		if errors.Is(err, store.ErrClosed) || errors.Is(err, store.ErrUnavailable) {
+		if isStoreFailure(err) {
 			return err
 		} else if err != nil {
 			r.logger.Error("authentication record is unreadable; the access that depends on it is refused", "error", err)
@@ -182,33 +139,72 @@ func (r *replica) applyRecords(handle *store.Handle, ids []string) error {
 
 // applyRecord loads one document. An unreadable one fails closed until it is rewritten or repaired.
 func (r *replica) applyRecord(handle *store.Handle, id string) (isApplied bool, err error) {
-	if strings.HasPrefix(id, signedRevocationPrefix) {
-		signedRevocation, err := readRecord[SignedRevocation](handle, id)
-		r.signedRevocations.addSignedRevocation(signedRevocation.value)
+	switch kind, name, _ := strings.Cut(id, ":"); kind + ":" {
+	case pinPrefix:
+		pin, err := loadRecord[pinRecord](r, handle, id)
+		setEntry(r, r.pins, id, pin.value, pin.exists())
 		return true, err
-	}
-	if keyID, ok := strings.CutPrefix(id, keyPrefix); ok {
-		key, err := readRecord[keyRecord](handle, id)
-		setEntry(r, r.keys, keyID, key.value, key.exists())
+	case policyPrefix:
+		return false, r.applyPolicy(handle, name)
+	case groupPrefix, memberPrefix:
+		return true, r.applyGroup(handle, id, groups.Key{Name: name, IsGroup: kind+":" == groupPrefix})
+	case providerPrefix, providerKeysPrefix:
+		return true, r.applyProvider(handle, name)
+	case cutoffPrefix:
+		cutoff, err := loadRecord[cutoffRecord](r, handle, id)
+		setEntry(r, r.cutoffs, name, max(cutoff.value.Before, r.cutoffs[name]), true)
 		return true, err
-	}
-	if name, ok := strings.CutPrefix(id, revocationPrefix); ok {
-		revocation, err := readRecord[revocationRecord](handle, id)
+	case keyPrefix:
+		key, err := loadRecord[keyRecord](r, handle, id)
+		key.value.isUnreadable = err != nil
+		setEntry(r, r.keys, name, key.value, true)
+		return true, err
+	case revocationPrefix:
+		revocation, err := loadRecord[revocationRecord](r, handle, id)
 		if err != nil {
 			revocation.value.EnrolledBefore = math.MaxInt64
 		}
-		setEntry(r, r.revokedBefore, name, revocation.value.EnrolledBefore, true)
+		setEntry(r, r.revocations, name, revocation.value, true)
 		return true, err
-	}
-	if name, ok := strings.CutPrefix(id, userPrefix); ok {
-		user, err := readRecord[userRecord](handle, id)
+	case userPrefix:
+		user, err := loadRecord[userRecord](r, handle, id)
+		if r.isDepot && err == nil {
+			user.value = limitToSigned(user.value, r.statements[id])
+		}
+		setEntry(r, r.userWithdrawals, name, user.value.getLastWithdrawal(), true)
 		// An unchanged account keeps its sessions and its verified password.
-		if current := r.getAccount(name); current == nil || !reflect.DeepEqual(current.record, user.value) {
+		if current := r.accounts[name]; current == nil || !reflect.DeepEqual(current.record, user.value) {
 			setEntry(r, r.accounts, name, newAccount(name, user.value), user.exists() && !user.value.Removed)
+			if len(user.value.Salt) == 0 && len(user.value.PasswordHash) > 0 {
+				r.onAdminChange()
+			}
 		}
 		return true, err
 	}
 	return false, nil
+}
+
+// loadRecord is readRecord for applyRecord. It requires refreshMutex, without which no map of r changes.
+func loadRecord[R record[R]](r *replica, handle *store.Handle, id string) (versioned[R], error) {
+	stored, err := readRecord[R](handle, id, r.statementsBeforeRepair[id]...)
+	signed := r.statements[id]
+	if err == nil {
+		signed = statement.SelectCurrent(slices.DeleteFunc(slices.Clone(stored.statements), func(s statement.Statement) bool { return s.SignerID == "" }))
+	}
+	setEntry(r, r.statements, id, signed, true)
+	return stored, err
+}
+
+func (r *replica) getStatements(recordID string) []statement.Statement {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.statements[recordID]
+}
+
+func (r *replica) listStatementsBeforeRepair() []statement.Statement {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return slices.Concat(slices.Collect(maps.Values(r.statementsBeforeRepair))...)
 }
 
 func setEntry[V any](r *replica, entries map[string]V, name string, value V, isPresent bool) {
@@ -221,32 +217,64 @@ func setEntry[V any](r *replica, entries map[string]V, name string, value V, isP
 	}
 }
 
-func (r *replica) getKey(id string) (keyRecord, bool) {
+// getKey also reports the revocation of a key whose public half is not known.
+func (r *replica) getKey(id string) (key keyRecord, isKnown bool) {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	key, ok := r.keys[id]
-	key.Revoked = key.Revoked || r.signedRevocations.getCutoff(keyPrefix+id) > 0
-	return key, ok
+	key = r.keys[id]
+	key.Revoked = key.Revoked || r.cutoffs[keyPrefix+id] > 0
+	return key, len(key.PublicKey) == ed25519.PublicKeySize
 }
 
-func (r *replica) isRevoked(name string, enrolledAt int64) bool {
+func (r *replica) listKeyIDs() []string {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	return enrolledAt < max(r.revokedBefore[name], r.signedRevocations.getCutoff(revocationPrefix+name))
+	return slices.Sorted(maps.Keys(r.keys))
+}
+
+func (r *replica) isRevoked(name string, enrolledAt int64, knownRevocations statement.Version) bool {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.revocations[name].covers(enrolledAt, knownRevocations)
 }
 
 func (r *replica) getAccount(name string) *account {
 	r.mutex.RLock()
-	defer r.mutex.RUnlock()
-	if user := r.accounts[name]; user != nil && r.isUserActive(name, user.record) {
+	user := r.accounts[name]
+	// A hub that has published a pin signs every user that it holds, so it has lost any other.
+	isUnconfirmed := r.isDepot && len(r.pins) > 0 && len(r.statements[userPrefix+name]) == 0
+	r.mutex.RUnlock()
+	if user != nil && !isUnconfirmed && r.isUserActive(name, user.record) {
 		return user
 	}
 	return nil
 }
 
-// isUserActive is false for a record whose writer had not seen a withdrawal, even if it is later.
+// listAccounts returns the active users, by name.
+func (r *replica) listAccounts() (users []*account) {
+	r.mutex.RLock()
+	names := slices.Sorted(maps.Keys(r.accounts))
+	r.mutex.RUnlock()
+	for _, name := range names {
+		if user := r.getAccount(name); user != nil {
+			users = append(users, user)
+		}
+	}
+	return users
+}
+
+// getUserWithdrawal returns the time at which the user last lost a password or a right, or 0.
+func (r *replica) getUserWithdrawal(name string) int64 {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return max(r.userWithdrawals[name], r.cutoffs[userPrefix+name], r.cutoffs[passwordPrefix+name])
+}
+
+// isUserActive is false for a record whose writer had not seen a cutoffRecord, even if it is later.
 func (r *replica) isUserActive(name string, user userRecord) bool {
-	cutoff := r.signedRevocations.getCutoff(userPrefix + name)
-	return !user.Removed && (cutoff == 0 || user.overriddenAt != cutoff) && len(user.PasswordHash) > 0 && user.getPasswordTime() >= r.signedRevocations.getCutoff(passwordPrefix+name) &&
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	cutoff := r.cutoffs[userPrefix+name]
+	return !user.Removed && (cutoff == 0 || user.overriddenAt != cutoff) && len(user.PasswordHash) > 0 && user.getPasswordTime() >= r.cutoffs[passwordPrefix+name] &&
 		max(user.getLastWithdrawal(), user.getPasswordTime()) >= cutoff
 }

@@ -1,10 +1,15 @@
 package auth
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/url"
 	"strconv"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/portmere/coppice/internal/auth/statement"
 
 	"github.com/portmere/coppice/internal/store"
 )
@@ -14,6 +19,8 @@ import (
 type ServerCredential struct {
 	Name, KeyID string
 	EnrolledAt  int64
+	// KnownRevocations is that of the token.
+	KnownRevocations statement.Version
 }
 
 // FormatServerCredential returns an HTTP header value, or "" if token is not a token.
@@ -22,15 +29,21 @@ func FormatServerCredential(token string) string {
 	if !isToken {
 		return ""
 	}
-	return url.Values{"name": {parsed.Subject}, "key_id": {parsed.keyID}, "enrolled_at_ms": {strconv.FormatInt(parsed.EnrolledAt, 10)}}.Encode()
+	values := url.Values{"name": {parsed.Subject}, "key_id": {parsed.keyID}, "enrolled_at_ms": {strconv.FormatInt(parsed.EnrolledAt, 10)}}
+	if parsed.KnownRevocations != nil {
+		encoded, _ := json.Marshal(parsed.KnownRevocations, json.Deterministic(true)) // It was decoded from JSON.
+		values.Set("known_revocations", string(encoded))
+	}
+	return values.Encode()
 }
 
 // ParseServerCredential is the inverse of FormatServerCredential.
 func ParseServerCredential(text string) (credential ServerCredential, isValid bool) {
 	values, queryError := url.ParseQuery(text)
 	enrolledAt, numberError := strconv.ParseInt(values.Get("enrolled_at_ms"), 10, 64)
-	credential = ServerCredential{values.Get("name"), values.Get("key_id"), enrolledAt}
-	return credential, errors.Join(queryError, numberError, ValidateName(credential.Name)) == nil
+	credential = ServerCredential{Name: values.Get("name"), KeyID: values.Get("key_id"), EnrolledAt: enrolledAt}
+	versionError := json.Unmarshal([]byte(cmp.Or(values.Get("known_revocations"), "null")), &credential.KnownRevocations)
+	return credential, errors.Join(queryError, numberError, versionError, ValidateName(credential.Name)) == nil
 }
 
 // CheckNotRevoked fails if records, the database DatabaseName, says that c or its signing key was revoked.
@@ -38,14 +51,25 @@ func (c ServerCredential) CheckNotRevoked(records *store.Database) error {
 	handle := records.WithAccess(store.FullAccess)
 	revocation, revocationError := readRecord[revocationRecord](handle, revocationPrefix+c.Name)
 	key, keyError := readRecord[keyRecord](handle, keyPrefix+c.KeyID)
-	// A hub that lacks the record of a key revokes it by a signed revocation alone.
-	signedKey, signedKeyError := readRecord[SignedRevocation](handle, signedRevocationPrefix+key.id)
-	signedName, signedNameError := readRecord[SignedRevocation](handle, signedRevocationPrefix+revocation.id)
-	if c.EnrolledAt < max(revocation.value.EnrolledBefore, signedName.value.Before) || key.value.Revoked || signedKey.exists() {
+	keyCutoff, cutoffError := readRecord[cutoffRecord](handle, cutoffPrefix+key.id)
+	if revocation.value.covers(c.EnrolledAt, c.KnownRevocations) || key.value.Revoked || keyCutoff.exists() {
 		return fmt.Errorf("the server uses a token of %q that was revoked or replaced; install a valid one there", c.Name)
 	}
-	if err := errors.Join(revocationError, keyError, signedKeyError, signedNameError); !errors.Is(err, store.ErrCorruption) {
+	if err := errors.Join(revocationError, keyError, cutoffError); !errors.Is(err, store.ErrCorruption) {
 		return err
 	}
 	return nil // Only a sync repairs the record.
+}
+
+// CheckNotRevoked fails if records, the database DatabaseName, says that name was revoked and has
+// received no credential since.
+func CheckNotRevoked(records *store.Database, name string) error {
+	enrolled, err := readEnrolment(records.WithAccess(store.FullAccess), name)
+	if err == nil && enrolled.revocation.value.IsFinal && !enrolled.isActive() {
+		return fmt.Errorf("the credential of %q was revoked", name)
+	}
+	if errors.Is(err, store.ErrCorruption) {
+		return nil // Only a sync repairs the record.
+	}
+	return err
 }

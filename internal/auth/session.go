@@ -113,7 +113,7 @@ func (a *Authenticator) computeSessionMAC(payload string) string {
 }
 
 func (a *Authenticator) computePasswordTag(user *account) [8]byte {
-	digest := a.computeDigest("password tag", string(user.record.PasswordHash))
+	digest := a.computeDigest("password tag", string(user.record.getPasswordID()))
 	return [8]byte(digest[:])
 }
 
@@ -146,6 +146,9 @@ func (a *Authenticator) verifySession(value string) (*Principal, error) {
 		}
 		parsed.keyID, _ = token.Header["kid"].(string)
 		holder, err := a.newTokenPrincipal(parsed)
+		if err == nil {
+			err = checkKnownGroups(holder)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -159,7 +162,7 @@ func (a *Authenticator) verifySession(value string) (*Principal, error) {
 		}
 	}
 	principal.sessionID, principal.sessionExpiry = cookie.SessionID, time.Unix(cookie.ExpirySeconds, 0)
-	if err := a.checkPrincipal(&principal); err != nil {
+	if err := a.checkValidity(&principal); err != nil {
 		return nil, err
 	}
 	return &principal, nil

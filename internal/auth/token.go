@@ -1,12 +1,15 @@
 package auth
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"strings"
 	"time"
+
+	"github.com/portmere/coppice/internal/auth/statement"
 
 	"github.com/golang-jwt/jwt/v5"
 )
@@ -36,34 +39,38 @@ type claims struct {
 	jwt.RegisteredClaims
 	Role   Role        `json:"role"`
 	Grants tokenGrants `json:"grants,omitzero"`
+	Groups []string    `json:"groups,omitempty"`
 	// EnrolledAt, in Unix milliseconds, identifies the credential. Renewal keeps
 	// it, so a token renewed by a hub that has not yet received a revocation is still revoked.
 	EnrolledAt int64 `json:"enrolled_at_ms"`
+	// KnownRevocations is that of the credential's record. A final revocation that it lacks revokes the token, whatever the clocks read.
+	KnownRevocations statement.Version `json:"known_revocations,omitzero"`
 	// FormerGrants repeats those of the credential's record, for a hub that has lost it.
 	FormerGrants []formerGrants `json:"former_grants,omitempty"`
-	// AttestationSeed is the private attestation key in a token that d3e9d77 issued. Renewal removes it.
-	AttestationSeed []byte `json:"seed,omitempty"`
 
 	keyID string
 	token string
+	// presentedKey is the statement in the header, if this server lacked the signing key.
+	presentedKey *statement.Statement
 }
 
 func isToken(text string) bool { return strings.HasPrefix(text, tokenPrefix) }
 
-// signToken returns a token with the claims of credential that is valid from now for lifetime.
-func signToken(key signingKey, credential claims, lifetime time.Duration) (IssuedCredential, error) {
-	now := getCurrentSecond()
+// signToken returns a token with the claims of credential that is valid from now for lifetime. It requires writeMutex.
+func (a *Authenticator) signToken(credential claims, lifetime time.Duration) (IssuedCredential, error) {
+	key, now := a.signingKeys[0], getCurrentSecond()
 	expiresAt := now.Add(lifetime).Truncate(time.Second)
 	credential.IssuedAt, credential.ExpiresAt = jwt.NewNumericDate(now), jwt.NewNumericDate(expiresAt)
-	credential.AttestationSeed, credential.FormerGrants = nil, limitFormerGrants(credential.FormerGrants)
+	credential.FormerGrants = limitFormerGrants(credential.FormerGrants)
 	token := jwt.NewWithClaims(jwt.SigningMethodEdDSA, &credential)
 	token.Header["kid"] = key.id
+	a.replica.addKeyStatement(token.Header, key.id)
 	signed, err := token.SignedString(key.privateKey)
 	if err != nil {
 		return IssuedCredential{}, fmt.Errorf("sign the token of %q: %w", credential.Subject, err)
 	}
 	if len(signed) > MaxTokenBytes && credential.Grants.digest == "" {
-		return signToken(key, credential.withGrantsDigest(), lifetime)
+		return a.signToken(credential.withGrantsDigest(), lifetime)
 	}
 	return IssuedCredential{Name: credential.Subject, Token: signed, ExpiresAt: expiresAt}, nil
 }
@@ -88,8 +95,11 @@ func (a *Authenticator) VerifyToken(token string) (*Principal, error) {
 			return nil, err
 		}
 		a.tokens.Add(digest, principal)
+	} else if principal.groupRevision != a.replica.groups.GetRevision() {
+		principal = a.resolveGroups(principal)
+		a.tokens.Add(digest, principal)
 	}
-	if err := a.checkClaims(principal.claims); err != nil {
+	if err := cmp.Or(a.checkClaims(principal.claims), checkKnownGroups(principal)); err != nil {
 		return nil, err
 	}
 	return principal, nil
@@ -100,7 +110,10 @@ func (a *Authenticator) verifySignature(token string) (*claims, error) {
 	_, err := jwt.ParseWithClaims(token, parsed, func(unverified *jwt.Token) (any, error) {
 		parsed.keyID, _ = unverified.Header["kid"].(string)
 		key, ok := a.replica.getKey(parsed.keyID)
-		if !ok || len(key.PublicKey) != ed25519.PublicKeySize {
+		if !ok {
+			parsed.presentedKey, key.PublicKey = a.replica.verifyPresentedKey(parsed.keyID, unverified.Header)
+		}
+		if len(key.PublicKey) != ed25519.PublicKeySize {
 			return nil, errKeyUnknown
 		}
 		return ed25519.PublicKey(key.PublicKey), nil
@@ -114,7 +127,10 @@ func (a *Authenticator) verifySignature(token string) (*claims, error) {
 	return parsed, nil
 }
 
-func (c *claims) isComplete() bool { return c.Subject != "" && c.IssuedAt != nil && c.ExpiresAt != nil }
+// isComplete is false for the token of a provider.
+func (c *claims) isComplete() bool {
+	return c.Issuer == "" && c.Subject != "" && c.IssuedAt != nil && c.ExpiresAt != nil
+}
 
 func (c *claims) getLifetime() time.Duration { return c.ExpiresAt.Sub(c.IssuedAt.Time) }
 
@@ -124,15 +140,22 @@ func (a *Authenticator) checkClaims(token *claims) error {
 	key, ok := a.replica.getKey(token.keyID)
 	now := time.Now()
 	switch {
-	case !ok:
-		return errKeyUnknown
 	case key.Revoked:
-		return fmt.Errorf("%w: signing key %s %s%s", ErrUnauthorized, token.keyID, revokedReason, a.describeRevokedKeys(token))
-	case a.replica.isRevoked(token.Subject, token.EnrolledAt):
-		return fmt.Errorf("%w: credential %q %s%s", ErrUnauthorized, token.Subject, revokedReason, a.describeRevokedKeys(token))
+		return rejectionError{fmt.Errorf("%w: signing key %s %s", ErrUnauthorized, token.keyID, revokedReason), ErrRevoked}
+	case !ok && (key.isUnreadable || token.presentedKey == nil || a.replica.listTrustedIdentities()[token.presentedKey.SignerID] == nil):
+		return errKeyUnknown
+	case a.replica.isRevoked(token.Subject, token.EnrolledAt, token.KnownRevocations):
+		return newRevocationError(token.Subject)
 	case !now.Before(token.ExpiresAt.Time), !key.RetiredAt.IsZero() && now.Sub(key.RetiredAt) > MaxLifetime:
-		return fmt.Errorf("%w: it was valid until %s, and the server's clock reads %s",
-			ErrExpired, token.ExpiresAt.UTC().Format(time.RFC3339), now.UTC().Format(time.RFC3339))
+		return newExpiryError(token.ExpiresAt.Time, now)
 	}
 	return nil
+}
+
+func newRevocationError(name string) error {
+	return rejectionError{fmt.Errorf("%w: credential %q %s", ErrUnauthorized, name, revokedReason), ErrRevoked}
+}
+
+func newExpiryError(expiresAt, now time.Time) error {
+	return fmt.Errorf("%w: it was valid until %s, and the server's clock reads %s", ErrExpired, expiresAt.UTC().Format(time.RFC3339), now.UTC().Format(time.RFC3339))
 }

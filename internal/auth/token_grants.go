@@ -5,9 +5,11 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"fmt"
-	"strings"
 	"sync/atomic"
+
+	"github.com/golang-jwt/jwt/v5"
 )
 
 const (
@@ -66,29 +68,46 @@ func (c claims) withGrantsDigest() claims {
 
 // newTokenPrincipal requires verified claims. A replaced credential is reported as revoked, not as unknown.
 func (a *Authenticator) newTokenPrincipal(token *claims) (*Principal, error) {
-	principal := &Principal{Name: token.Subject, Role: token.Role, grants: token.Grants.listed, claims: token, isRecordChecked: new(atomic.Bool)}
+	principal := &Principal{Name: token.Subject, Role: token.Role, claims: token, isRecordChecked: new(atomic.Bool)}
+	principal.subject = credentialRecord{Role: token.Role, Grants: token.Grants.listed, Groups: token.Groups, EnrolledAt: token.EnrolledAt}.getSubject(token.Subject)
 	if token.Grants.digest == "" {
-		return principal, nil
+		return a.resolveGroups(principal), nil
 	}
 	if err := a.checkClaims(token); err != nil {
 		return nil, err
 	}
-	grants, isFound, err := a.findGrants(token.Subject, token.Grants.digest)
+	stored, err := a.readCredential(token.Subject)
+	grants, isFound := stored.findByDigest(token.Grants.digest)
 	switch {
 	case err != nil:
 		return nil, err
 	case !isFound && token.Role == RoleDepot:
-		return nil, grantlessDepotError{&Principal{Name: token.Subject, Role: token.Role, claims: token}}
+		return nil, grantlessDepotError{errGrantsUnknown, &Principal{Name: token.Subject, Role: token.Role, claims: token}}
 	case !isFound:
 		return nil, errGrantsUnknown
 	}
-	principal.grants = grants
-	return principal, nil
+	principal.subject.Grants = grants
+	return a.resolveGroups(principal), nil
 }
 
-// encodeForCookie returns the token without its signature and attestation key, and with the digest of long grants if this server has their record.
+// A grantlessDepotError is the missingRecordError of the grants of an otherwise valid token of a depot.
+type grantlessDepotError struct {
+	error
+	principal *Principal
+}
+
+func (e grantlessDepotError) Unwrap() error { return e.error }
+
+// FindGrantlessDepot returns a principal without grants if err refuses a depot only because its grants are
+// unknown, or else nil. That depot may still exchange DatabaseName, and so return them.
+func FindGrantlessDepot(err error) *Principal {
+	refusal, _ := errors.AsType[grantlessDepotError](err)
+	return refusal.principal
+}
+
+// encodeForCookie returns the token without its signature, and with the digest of long grants if this server has their record.
 func (a *Authenticator) encodeForCookie(token *claims) string {
-	header, _, _ := strings.Cut(token.token, ".")
+	header, _ := json.Marshal(map[string]string{"alg": jwt.SigningMethodEdDSA.Alg(), "kid": token.keyID})
 	encoded := *token
 	if len(token.token) > maxCookieTokenBytes {
 		short := token.withGrantsDigest()
@@ -96,7 +115,7 @@ func (a *Authenticator) encodeForCookie(token *claims) string {
 			encoded = short
 		}
 	}
-	encoded.AttestationSeed, encoded.FormerGrants = nil, nil
+	encoded.FormerGrants = nil
 	payload, _ := json.Marshal(encoded) // token was decoded from JSON.
-	return fmt.Sprintf("%s.%s.", header, base64.RawURLEncoding.EncodeToString(payload))
+	return fmt.Sprintf("%s.%s.", base64.RawURLEncoding.EncodeToString(header), base64.RawURLEncoding.EncodeToString(payload))
 }

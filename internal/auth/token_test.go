@@ -186,7 +186,7 @@ func TestRevocationCoversACredentialFromAHubWhoseClockIsAhead(t *testing.T) {
 	hub := openAuthenticator(t, Options{})
 	enrolledAt := time.Now().Add(day).UnixMilli()
 	require.NoError(t, writeEdits(hub, store.Edit{ID: credentialPrefix + "tablet-1", Body: fmt.Appendf(nil, `{"enrolled_at_ms":%d}`, enrolledAt)}))
-	issued, err := signToken(hub.signingKeys[0], claims{RegisteredClaims: jwt.RegisteredClaims{Subject: "tablet-1"}, EnrolledAt: enrolledAt}, day)
+	issued, err := hub.signToken(claims{RegisteredClaims: jwt.RegisteredClaims{Subject: "tablet-1"}, EnrolledAt: enrolledAt}, day)
 	require.NoError(t, err)
 	requireValidToken(t, hub, issued.Token)
 	require.NoError(t, hub.Revoke("tablet-1", false))

@@ -43,7 +43,8 @@ func (c userChange) applyTo(t *testing.T, hub *Authenticator) {
 		if c.password != "" {
 			updated.Salt = generateSecret()
 			updated.PasswordHash, err = hub.computePasswordHash(t.Context(), c.password, updated.Salt)
-			hub.addSignedRevocation(&batch, previous.id, updated.UpdatedAt)
+			cutoff, _ := readRecord[cutoffRecord](hub.replica.handle.Load(), cutoffPrefix+previous.id)
+			addUpdate(&batch, cutoff, cutoffRecord{updated.UpdatedAt})
 		}
 		addUpdate(&batch, previous, updated)
 		require.NoError(t, errors.Join(err, hub.replica.commit(&batch)))
@@ -94,6 +95,9 @@ func TestConcurrentChangeOfAUserRestoresNoAccess(t *testing.T) {
 				}
 				replicateRecords(t, hubs[0], hubs[1])
 				replicateRecords(t, hubs[1], hubs[0])
+				require.NoError(t, hubs[0].exchangePasswordHashes(func(request ExchangeRequest) (ExchangeReply, error) {
+					return hubs[1].AnswerExchange(Sender{Principal: &Principal{Role: RoleHub}}, request, TrustPinned)
+				}))
 				for _, hub := range hubs {
 					requireOnlyPassword(t, hub, test.password, test.channels)
 				}
@@ -107,11 +111,12 @@ func TestConcurrentChangeOfAUserRestoresNoAccess(t *testing.T) {
 
 func TestChangeOnARestoredHubRestoresNoAccess(t *testing.T) {
 	a, ab, abc := []string{"a"}, []string{"a", "b"}, []string{"a", "b", "c"}
-	for _, changes := range [][2]userChange{
-		{{password: newPassword, channels: ab}, {channels: abc}},
-		{{password: newPassword, channels: ab}, {channels: a}},
+	// The lost change, the change after the restore, and the result.
+	for _, changes := range [][3]userChange{
+		{{password: newPassword, channels: ab}, {channels: abc}, {password: newPassword, channels: ab}},
+		{{password: newPassword, channels: ab}, {channels: a}, {password: newPassword, channels: a}},
 		{{isRemoval: true}, {channels: a}},
-		{{channels: a}, {channels: abc}},
+		{{channels: a}, {channels: abc}, {password: oldPassword, channels: a}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			hub := openAuthenticator(t, Options{})
@@ -120,15 +125,15 @@ func TestChangeOnARestoredHubRestoresNoAccess(t *testing.T) {
 			changes[0].applyTo(t, hub)
 			depot := copyNode(t, hub, RoleDepot)
 			changes[1].applyTo(t, restored)
-			returnSignedRevocations(t, depot, restored)
-			requireOnlyPassword(t, restored, "", nil)
+			returnStatements(t, depot, restored)
+			requireOnlyPassword(t, restored, changes[2].password, changes[2].channels)
 
 			// The depot keeps the lost leaf, which must not affect the new user or its later changes.
-			for _, change := range []userChange{{password: oldPassword, channels: abc}, {password: newPassword, channels: abc}, {}} {
+			for _, change := range []userChange{{password: oldPassword, channels: abc}, {password: newPassword, channels: abc}} {
 				change.applyTo(t, restored)
 			}
 			replicateRecords(t, restored, depot)
-			requireOnlyPassword(t, depot, newPassword, nil)
+			requireOnlyPassword(t, depot, newPassword, abc)
 		})
 	}
 }
@@ -154,30 +159,4 @@ func TestConflictOfOlderHubsChangesOnlyByAProvenWithdrawal(t *testing.T) {
 			requireOnlyPassword(t, other, test.password, abc)
 		})
 	}
-}
-
-func TestUpgradedHubSupersedesAVersionThatAnEarlierRestoreLost(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		abc := []string{"a", "b", "c"}
-		hub := openAuthenticator(t, Options{})
-		userChange{password: oldPassword, channels: abc[:1]}.applyTo(t, hub)
-		restored := copyNode(t, hub, RoleHub)
-		userChange{channels: abc[:2], isOlderHub: true}.applyTo(t, hub)
-		require.NoError(t, hub.PutUser(t.Context(), User{Name: "lost", Admin: true}, oldPassword))
-		depot := copyNode(t, hub, RoleDepot)
-		userChange{channels: abc, isOlderHub: true}.applyTo(t, restored)
-
-		upgraded := openAuthenticator(t, Options{Store: restored.options.Store})
-		userChange{password: newPassword, channels: abc}.applyTo(t, upgraded)
-		reportTime, err := upgraded.FindUnreportedLoss("depot-1")
-		require.NoError(t, err)
-		require.NoError(t, depot.sendLossReport(reportTime, func(page SignedRevocationPage) (SignedRevocationReply, error) {
-			return SignedRevocationReply{}, upgraded.AcceptSignedRevocations(&Principal{Name: "depot-1"}, page)
-		}))
-		replicateRecords(t, upgraded, depot)
-		requireOnlyPassword(t, depot, newPassword, abc)
-		// The only hub has no peer that could hold the user.
-		_, err = authenticateBasic(depot, "192.0.2.1:1", "lost", oldPassword)
-		require.ErrorIs(t, err, ErrWrongPassword)
-	})
 }

@@ -2,11 +2,15 @@ package auth
 
 import (
 	"bytes"
+	"reflect"
 	"slices"
+
+	"github.com/portmere/coppice/internal/auth/statement"
 )
 
 // userRecord holds times in Unix milliseconds.
 type userRecord struct {
+	// Without a Salt, PasswordHash is the result of getPasswordID.
 	Salt         []byte `json:"salt,omitempty"`
 	PasswordHash []byte `json:"argon2id,omitempty"`
 	Admin        bool   `json:"admin,omitzero"`
@@ -14,19 +18,17 @@ type userRecord struct {
 	Removed      bool   `json:"removed,omitzero"`
 	// UpdatedAt orders concurrent changes; it exceeds that of the record it replaced.
 	UpdatedAt int64 `json:"updated_at_ms"`
-	// KnownSignedRevocation is the latest SignedRevocation.Before of this user that the writing hub knew.
-	KnownSignedRevocation int64 `json:"known_withdrawal_ms,omitzero"`
+	// KnownWithdrawal is the time of the latest loss of a password or a right that the writing hub knew.
+	KnownWithdrawal int64 `json:"known_withdrawal_ms,omitzero"`
 
 	// A hub of version 0.3.0 or earlier drops the remaining fields.
 
 	// PasswordSetAt is the UpdatedAt of the change that set the password.
 	PasswordSetAt int64 `json:"password_set_at_ms,omitzero"`
-	// IsWithdrawal tells that this change has a signed revocation of its own.
+	// IsWithdrawal tells that this change ends a password or a right.
 	IsWithdrawal bool `json:"is_withdrawal,omitzero"`
-	// SupersededUntil is the time up to which concurrent versions are void: they precede the user's creation, or a hub has lost them.
+	// SupersededUntil is the time up to which concurrent versions are void: they precede the user's creation.
 	SupersededUntil int64 `json:"superseded_until_ms,omitzero"`
-	// Writer is the name of the hub that wrote this version.
-	Writer string `json:"writer,omitzero"`
 
 	// overriddenAt is the UpdatedAt of an older hub's concurrent change that a merge has ignored.
 	overriddenAt int64
@@ -34,12 +36,16 @@ type userRecord struct {
 
 func (r userRecord) isFromOlderHub() bool { return r.PasswordSetAt == 0 }
 
+func (r userRecord) hasPasswordOf(other userRecord) bool {
+	return bytes.Equal(r.getPasswordID(), other.getPasswordID())
+}
+
 // getLastWithdrawal returns the time of the latest withdrawal of access that r may reflect.
 func (r userRecord) getLastWithdrawal() int64 {
 	if r.IsWithdrawal || r.isFromOlderHub() {
 		return r.UpdatedAt
 	}
-	return r.KnownSignedRevocation
+	return r.KnownWithdrawal
 }
 
 // getPasswordTime returns an upper bound of the time at which the password was set.
@@ -52,7 +58,7 @@ func (r userRecord) getPasswordTime() int64 {
 
 func (r userRecord) getSupersededUntil() int64 {
 	if r.isFromOlderHub() {
-		return r.KnownSignedRevocation
+		return r.KnownWithdrawal
 	}
 	return r.SupersededUntil
 }
@@ -64,24 +70,38 @@ func (r userRecord) mergeConflict(loser userRecord) userRecord {
 		later, earlier = loser, r
 	}
 	switch {
-	// A depot keeps a leaf of which a restored hub has only the signed revocation.
 	case earlier.UpdatedAt <= later.getSupersededUntil(), later.Removed:
 		return later
 	case earlier.Removed:
 		return earlier
 	case later.isFromOlderHub() && earlier.isFromOlderHub():
-		// Neither tells what it has withdrawn, so only a signed revocation changes the result that older servers have.
+		// Neither tells what it has withdrawn, so only a cutoffRecord changes the result that older servers have.
 		later.overriddenAt = max(later.overriddenAt, earlier.UpdatedAt)
 		return later
 	}
 	merged := later
-	if withdrawal := earlier.getLastWithdrawal(); withdrawal > later.getSupersededUntil() && withdrawal != later.KnownSignedRevocation {
+	if withdrawal := earlier.getLastWithdrawal(); withdrawal > later.getSupersededUntil() && withdrawal != later.KnownWithdrawal {
 		merged.Admin, merged.Grants = intersectRights(later, earlier)
-		merged.KnownSignedRevocation = max(later.KnownSignedRevocation, withdrawal)
+		merged.KnownWithdrawal = max(later.KnownWithdrawal, withdrawal)
 	}
-	if !bytes.Equal(later.PasswordHash, earlier.PasswordHash) {
+	if !later.hasPasswordOf(earlier) {
 		source := selectLaterPassword(later, earlier)
 		merged.Salt, merged.PasswordHash, merged.PasswordSetAt = source.Salt, source.PasswordHash, source.PasswordSetAt
+	} else if len(later.Salt) == 0 { // An admin's record has only the id of the same password.
+		merged.Salt, merged.PasswordHash = earlier.Salt, earlier.PasswordHash
+	}
+	return merged
+}
+
+// limitToSigned returns merged without the access that only an unsigned statement gives. Release 0.4.0 wrote that, and
+// no hub accepts it back from a depot.
+func limitToSigned(merged userRecord, signed []statement.Statement) userRecord {
+	confirmed, err := mergeStatements[userRecord](signed)
+	if len(signed) == 0 || reflect.DeepEqual(merged, confirmed) {
+		return merged
+	}
+	if merged.Admin, merged.Grants = intersectRights(merged, confirmed); err != nil || !merged.hasPasswordOf(confirmed) {
+		merged.Salt, merged.PasswordHash = nil, nil
 	}
 	return merged
 }
@@ -108,7 +128,7 @@ func intersectRights(a, b userRecord) (isAdmin bool, grants Grants) {
 	grants = Grants{}
 	for database, grant := range a.Grants {
 		other := b.Grants[database]
-		if grant = (Grant{intersectChannels(grant.Read, other.Read), intersectChannels(grant.Write, other.Write)}); len(grant.Read)+len(grant.Write) > 0 {
+		if grant = (Grant{Read: intersectChannels(grant.Read, other.Read), Write: intersectChannels(grant.Write, other.Write)}); len(grant.Read)+len(grant.Write) > 0 {
 			grants[database] = grant
 		}
 	}

@@ -1,7 +1,6 @@
 package auth
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -96,8 +95,10 @@ func (a *Authenticator) updateUser(name string, update func(previous userRecord,
 		return err
 	}
 	var batch recordBatch
-	updated.UpdatedAt = time.Now().UnixMilli()
-	a.addUserUpdate(&batch, name, previous, updated)
+	if updated, err = a.placePasswordHash(a.dateUserUpdate(name, previous.value, updated)); err != nil {
+		return err
+	}
+	addUpdate(&batch, previous, updated)
 	if err := a.replica.commit(&batch); err != nil {
 		return err
 	}
@@ -105,27 +106,18 @@ func (a *Authenticator) updateUser(name string, update func(previous userRecord,
 	return nil
 }
 
-// addUserUpdate dates updated after all that it replaces, and signs what it withdraws. It requires writeMutex.
-func (a *Authenticator) addUserUpdate(batch *recordBatch, name string, previous versioned[userRecord], updated userRecord) {
-	cutoff := max(a.replica.signedRevocations.getCutoff(previous.id), a.replica.signedRevocations.getCutoff(passwordPrefix+name))
-	updated.KnownSignedRevocation, updated.Writer = cutoff, a.options.NodeName
-	updated.UpdatedAt = max(updated.UpdatedAt, previous.value.UpdatedAt+1, cutoff+1, updated.SupersededUntil+1)
-	updated.PasswordSetAt = updated.UpdatedAt
-	wasActive, supersededUntil := a.replica.isUserActive(name, previous.value), cutoff
-	if wasActive {
-		supersededUntil = previous.value.getSupersededUntil()
+// dateUserUpdate returns updated with the fields by which it merges with a concurrent change.
+func (a *Authenticator) dateUserUpdate(name string, previous, updated userRecord) userRecord {
+	updated.KnownWithdrawal = a.replica.getUserWithdrawal(name)
+	updated.UpdatedAt = max(time.Now().UnixMilli(), previous.UpdatedAt+1, updated.KnownWithdrawal+1)
+	updated.PasswordSetAt, updated.SupersededUntil, updated.IsWithdrawal = updated.UpdatedAt, updated.KnownWithdrawal, updated.Removed
+	if a.replica.isUserActive(name, previous) {
+		updated.SupersededUntil, updated.IsWithdrawal = previous.getSupersededUntil(), !updated.keepsAccessOf(previous)
+		if updated.hasPasswordOf(previous) {
+			updated.PasswordSetAt = previous.getPasswordTime()
+		}
 	}
-	updated.SupersededUntil = max(updated.SupersededUntil, supersededUntil)
-	updated.IsWithdrawal = updated.Removed || wasActive && !updated.keepsAccessOf(previous.value)
-	if wasActive && bytes.Equal(updated.PasswordHash, previous.value.PasswordHash) {
-		updated.PasswordSetAt = previous.value.getPasswordTime()
-	} else if updated.IsWithdrawal {
-		a.addSignedRevocation(batch, passwordPrefix+name, updated.UpdatedAt)
-	}
-	addUpdate(batch, previous, updated)
-	if updated.IsWithdrawal {
-		a.addSignedRevocation(batch, previous.id, updated.UpdatedAt)
-	}
+	return updated
 }
 
 // keepsAccessOf tells whether r has the password and every right of previous.
@@ -137,7 +129,7 @@ func (r userRecord) keepsAccessOf(previous userRecord) bool {
 	for database, grant := range previous.Grants {
 		keepsGrants = keepsGrants && includesAll(r.Grants[database].Read, grant.Read) && includesAll(r.Grants[database].Write, grant.Write)
 	}
-	return bytes.Equal(r.PasswordHash, previous.PasswordHash) && (r.Admin || keepsGrants)
+	return r.hasPasswordOf(previous) && (r.Admin || keepsGrants)
 }
 
 // ListUsers returns the replicated users, by name.

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -48,6 +49,8 @@ type ObjectClient interface {
 //
 // See journal/object-storage.md.
 type Bucket struct {
+	uncoveredCount atomic.Int64
+
 	client    ObjectClient
 	directory integrity.Directory
 	logger    *slog.Logger

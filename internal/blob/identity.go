@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -33,11 +32,12 @@ type identity struct {
 	Tokens []string `json:"tokens"`
 	// HasHold tells that the objects of other uploaders, if there are any, are in a hold.
 	HasHold bool `json:"has_hold"`
-	// Location is the host name and the path with which the directory last ran.
-	Location string `json:"location,omitzero"`
-	// IsRunning is set from BindDirectory until UnbindDirectory. UncleanStart is when a Bucket last found it set.
-	IsRunning    bool      `json:"is_running,omitzero"`
-	UncleanStart time.Time `json:"unclean_start,omitzero"`
+	// Path is the absolute path with which the directory last ran. The host name does not count, because a container gets a new one at each start.
+	Path string `json:"path,omitzero"`
+	// BackupTime is when the latest confirmed backup began.
+	BackupTime time.Time `json:"backup_time,omitzero"`
+	// isBound is set by BindDirectory.
+	isBound bool
 }
 
 func generateIdentity() (generated identity) {
@@ -49,40 +49,26 @@ func generateIdentity() (generated identity) {
 // BindDirectory makes the Bucket a new uploader if directoryID shows that its files were copied. It must
 // precede the first upload of a node, and every collection. After an error the binding lasts until Close.
 func (b *Bucket) BindDirectory(directoryID int64) error {
-	location := b.describeLocation()
+	path, _ := filepath.Abs(b.directory.Path) // After an error, the next start does not compare it.
 	b.mutex.Lock()
-	// A directory from another location may be a snapshot, whose original need never reach the bucket again.
-	mayBeSnapshot := b.identity.Location != "" && b.identity.Location != location
+	// A directory at another path may be a snapshot, whose original need never reach the bucket again.
+	mayBeSnapshot := b.identity.Path != "" && b.identity.Path != path
 	if b.identity.DirectoryID != 0 && b.identity.DirectoryID != directoryID || mayBeSnapshot {
 		b.identity = generateIdentity()
 	}
-	b.identity.DirectoryID, b.identity.IsRunning, b.identity.Location = directoryID, true, location
+	b.identity.DirectoryID, b.identity.isBound, b.identity.Path = directoryID, true, path
 	b.startProbesLocked()
 	b.mutex.Unlock()
 	return b.SaveIdentity()
 }
 
-// describeLocation omits a part that cannot be determined.
-func (b *Bucket) describeLocation() string {
-	hostName, _ := os.Hostname()
-	path, _ := filepath.Abs(b.directory.Path)
-	return hostName + ":" + path
+// IsBound tells that BindDirectory has been called.
+func (b *Bucket) IsBound() bool { return b.getIdentity().isBound }
+
+// RecordBackup takes the start time of a backup that is complete and durable.
+func (b *Bucket) RecordBackup(startTime time.Time) error {
+	return b.updateIdentity(func(id *identity) { id.BackupTime = startTime })
 }
-
-// IsBound tells that BindDirectory has been called, and UnbindDirectory has not.
-func (b *Bucket) IsBound() bool { return b.getIdentity().IsRunning }
-
-// UnbindDirectory records a clean stop.
-func (b *Bucket) UnbindDirectory() error {
-	if !b.IsBound() {
-		return nil
-	}
-	return b.updateIdentity(func(id *identity) { id.IsRunning = false })
-}
-
-// GetUncleanStart returns when the directory was last opened without a preceding clean stop, or the zero time.
-// That follows a crash, but also the snapshot of a volume whose node is still running.
-func (b *Bucket) GetUncleanStart() time.Time { return b.getIdentity().UncleanStart }
 
 // SaveIdentity durably stores the uploader's id.
 func (b *Bucket) SaveIdentity() error {
@@ -112,9 +98,6 @@ func loadIdentity(directory integrity.Directory) (loaded identity) {
 	file, err := directory.FS.Open(directory.FS.PathJoin(directory.Path, identityFileName))
 	if err != nil || errors.Join(json.UnmarshalRead(file, &loaded), file.Close()) != nil {
 		return generateIdentity()
-	}
-	if loaded.IsRunning {
-		loaded.IsRunning, loaded.UncleanStart = false, time.Now()
 	}
 	return loaded
 }
@@ -161,7 +144,7 @@ func (b *Bucket) ConfirmIdentity(ctx context.Context) error {
 		if !slices.Contains(id.Tokens, current) {
 			previous := *id
 			*id, current = generateIdentity(), ""
-			id.DirectoryID, id.IsRunning, id.Location = previous.DirectoryID, previous.IsRunning, previous.Location
+			id.DirectoryID, id.isBound, id.Path = previous.DirectoryID, previous.isBound, previous.Path
 			b.logger.Warn("this data directory was copied or rolled back; it becomes a new uploader of objects")
 		}
 		id.Tokens = []string{current, next}

@@ -91,12 +91,17 @@ type RetiredObject struct {
 	reference *Reference
 }
 
-// ListRetired returns the objects that were retired at least minAge ago. No backup may be running,
+// ListRetired returns the objects that were retired at least minAge ago, and before RecordBackup's time or their Store's in
+// peerCoverageTimes. Any other removal may exist only on this disk, which may be a clone. No backup may be running,
 // because one that has seen a reference has no hold for it until it ends.
-func (b *Bucket) ListRetired(minAge time.Duration) (retired []RetiredObject, err error) {
+func (b *Bucket) ListRetired(minAge time.Duration, peerCoverageTimes map[*Store]time.Time) (retired []RetiredObject, err error) {
 	names, err := b.directory.FS.List(b.getRetiredPath(""))
 	if err != nil {
 		return nil, ignoreNotExist(err)
+	}
+	uncoveredCount, backupTime := 0, b.getIdentity().BackupTime
+	if backupTime.After(time.Now()) { // The clock was set back.
+		backupTime = time.Time{}
 	}
 	for _, name := range names {
 		timeText, rest, _ := strings.Cut(name, "-")
@@ -122,12 +127,18 @@ func (b *Bucket) ListRetired(minAge time.Duration) (retired []RetiredObject, err
 		}
 		if err != nil {
 			return nil, err
+		} else if isGarbage && seconds >= max(backupTime.Unix(), peerCoverageTimes[s].Unix()) {
+			uncoveredCount++
 		} else if isGarbage {
 			retired = append(retired, object)
 		}
 	}
+	b.uncoveredCount.Store(int64(uncoveredCount))
 	return retired, nil
 }
+
+// GetUncoveredCount returns the number of objects that the latest ListRetired has omitted only for lack of a peer or a backup.
+func (b *Bucket) GetUncoveredCount() int { return int(b.uncoveredCount.Load()) }
 
 // confirmRetired reports whether object is durably unreferenced. It removes a record that a crash has left of a current object.
 func (s *Store) confirmRetired(object RetiredObject) (bool, error) {

@@ -255,3 +255,6 @@ func (s *Store) getShardPath(index byte) string {
 func (s *Store) getBlobPath(sha [32]byte) string {
 	return s.fs.PathJoin(s.getShardPath(sha[0]), hex.EncodeToString(sha[:]))
 }
+
+// IsLost reports whether err means that the content of a blob is absent or damaged.
+func IsLost(err error) bool { return errors.Is(err, ErrNotFound) || errors.Is(err, ErrCorruption) }

@@ -96,6 +96,8 @@ the depots; a tablet of depot-N holds crew-N and fails over to the hubs.`,
 	addFleetFlags(command, &options)
 	command.Flags().StringVar(&options.topology.Database, "database", options.topology.Database, "database that the fleet syncs")
 	command.Flags().IntVar(&options.topology.RevsLimit, "revs-limit", options.topology.RevsLimit, "revision ids kept per leaf")
+	command.Flags().IntVar(&options.topology.ShardCount, "shards", 0, "number of shards")
+	command.Flags().IntVar(&options.topology.GatewayCount, "gateways", 0, "number of gateways, with --shards")
 	return command
 }
 

@@ -16,10 +16,11 @@ import (
 )
 
 type conflictRow struct {
-	ID             string   `json:"id"`
-	Winner         string   `json:"rev"`
-	Conflicts      []string `json:"conflicts"`
-	DeleteConflict bool     `json:"delete_conflict,omitzero"`
+	ID              string   `json:"id"`
+	Winner          string   `json:"rev"`
+	Conflicts       []string `json:"conflicts"`
+	DeleteConflict  bool     `json:"delete_conflict,omitzero"`
+	ChannelConflict bool     `json:"channel_conflict,omitzero"`
 }
 
 func newConflictsCommand(g *globalOptions) *cobra.Command {
@@ -28,7 +29,7 @@ func newConflictsCommand(g *globalOptions) *cobra.Command {
 		Use:     "conflicts DATABASE",
 		GroupID: groupDocuments,
 		Short:   "List the documents that have conflicts",
-		Long:    "Print one line for each document with conflicts: its id, its winner and its other live leaves.\nA fourth column, \"delete-conflict\", marks a document that one node deleted while another edited it.",
+		Long:    "Print one line for each document with conflicts: its id, its winner and its other live leaves.\nA fourth column, \"delete-conflict\", marks a document that one node deleted while another edited it.\nA last column, \"channel-conflict\", marks one whose live leaves all name other channels than its current ones.",
 		Example: "  coppice conflicts orders --channel crew-1",
 		Args:    validateDatabaseArguments(1, 1),
 	}, func(ctx context.Context, c *client.Client, arguments []string) error {
@@ -46,6 +47,9 @@ func newConflictsCommand(g *globalOptions) *cobra.Command {
 					columns := []string{quoteIfNeeded(row.ID), quoteIfNeeded(row.Winner), quoteIfNeeded(strings.Join(row.Conflicts, ","))}
 					if row.DeleteConflict {
 						columns = append(columns, "delete-conflict")
+					}
+					if row.ChannelConflict {
+						columns = append(columns, "channel-conflict")
 					}
 					fmt.Fprintln(w, strings.Join(columns, "\t"))
 				})

@@ -56,7 +56,7 @@ func convertLifetime(dayCount uint16) (time.Duration, error) {
 
 func newCredentialIssueCommand(g *globalOptions) *cobra.Command {
 	var listPath, outputPath, role, database string
-	var read, write, upstreams []string
+	var read, write, upstreams, forwarders, groups []string
 	var request auth.IssueRequest
 	command := &cobra.Command{
 		Use:   "issue (NAME | --list FILE)",
@@ -80,14 +80,20 @@ func newCredentialIssueCommand(g *globalOptions) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if slices.ContainsFunc(nodes, func(n listedNode) bool { return n.address != "" || len(n.upstreams) > 0 }) {
-				command.PrintErrln("coppice: warning: the columns address and upstream have an effect only in `coppice fleet`")
+			if slices.ContainsFunc(nodes, func(n listedNode) bool { return n.address != "" }) {
+				command.PrintErrln("coppice: warning: the column address has an effect only in `coppice fleet`")
 			}
 			request.Credentials = listCredentials(nodes)
 		default:
-			credential, err := newCredential(arguments[0], auth.Role(role), database, read, write)
+			if command.Flags().Changed("group") {
+				groups = append([]string{}, config.TrimItems(groups)...)
+			}
+			credential, err := newCredential(arguments[0], auth.Role(role), database, read, write, groups...)
 			if err != nil {
 				return newExitError(exitUsage, "%w", err)
+			}
+			if command.Flags().Changed("forwarders") {
+				credential.Forwarders = append([]string{}, config.TrimItems(forwarders)...)
 			}
 			request.Credentials = []auth.Credential{credential}
 		}
@@ -100,14 +106,18 @@ func newCredentialIssueCommand(g *globalOptions) *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&listPath, "list", "", "CSV `file` of devices; - is standard input")
 	flags.StringVarP(&outputPath, "output", "o", "", "write to this new `file`, with mode 0600")
-	flags.StringVar(&role, "role", "", "tablet, depot or hub (default: the role that the name had, or else tablet)")
+	flags.StringVar(&role, "role", "", "tablet, depot, hub or metrics (default: the role that the name had, or else tablet)")
 	flags.StringVar(&database, "database", "", "the database of the grants")
 	flags.StringSliceVar(&read, "read", nil, "`channels` that the device may read; * is all")
 	flags.StringSliceVar(&write, "write", nil, "`channels` that the device may write; * is all")
+	flags.StringSliceVar(&groups, "group", nil, "`names` of the groups whose grants and upstreams the device has (default: those that the name had)")
 	flags.StringSliceVar(&upstreams, "upstream", nil, "`URLs` of the device's servers, in failover order; prints enrollment strings")
+	flags.StringSliceVar(&forwarders, "forwarders", nil, "`names` of the depots that may forward the device's moves of documents that they do not hold (default: those that the name had)")
 	flags.BoolVar(&request.Replace, "replace", false, "revoke the existing credential of each name")
 	command.MarkFlagsMutuallyExclusive("list", "read")
 	command.MarkFlagsMutuallyExclusive("list", "write")
+	command.MarkFlagsMutuallyExclusive("list", "forwarders")
+	command.MarkFlagsMutuallyExclusive("list", "group")
 	return command
 }
 
@@ -165,8 +175,11 @@ func newCredentialListCommand(g *globalOptions) *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			return printRows(g, command, "/_credentials", "credentials", []any{"NAME", "ROLE", "ENROLLED", "REVOKED", "GRANTS"}, func(row auth.CredentialInfo) []any {
 				grants := formatGrants(row.Grants)
-				if row.IsRecordLost {
-					grants = "unknown: issued after the restored backup"
+				if len(row.Groups) > 0 {
+					grants = strings.TrimPrefix(fmt.Sprintf("%s; groups %v", grants, row.Groups), "; ")
+				}
+				if len(row.Forwarders) > 0 {
+					grants += fmt.Sprintf("; forwarders %v", row.Forwarders)
 				}
 				return []any{row.Name, row.Role, row.EnrolledAt.Format(time.DateOnly), row.Revoked, grants}
 			})
@@ -199,8 +212,8 @@ func newCredentialRevokeCommand(g *globalOptions) *cobra.Command {
 	return command
 }
 
-func newCredential(name string, role auth.Role, database string, read, write []string) (auth.Credential, error) {
-	credential := auth.Credential{Name: name, Role: role}
+func newCredential(name string, role auth.Role, database string, read, write []string, groups ...string) (auth.Credential, error) {
+	credential := auth.Credential{Name: name, Role: role, Groups: groups}
 	if len(read)+len(write) > 0 {
 		if database == "" {
 			return credential, errors.New("the channels have no database; pass --database")

@@ -28,19 +28,35 @@ const deviceListHelp = `The list is a CSV file (comma, semicolon or tab) with a 
 name, read and write are required; role and database are optional. Start the name
 of a column of your own with #. Separate several channels by spaces, or write them
 as a JSON array; "*" is every channel. Repeat a name on another row to grant
-another database.`
+another database. The optional column upstream names the device's depots, which
+become its forwarders, and the optional column group its groups.`
 
-var deviceListColumns = []string{"name", "read", "write", "role", "database", "address", "upstream"}
+var deviceListColumns = []string{"name", "read", "write", "role", "database", "address", "upstream", "group"}
 
-// listedNode is one device of a list. Only `coppice fleet` reads address and upstreams.
+// listedNode is one device of a list. Its upstreams become its forwarders. Only `coppice fleet` reads address.
 type listedNode struct {
 	auth.Credential
+	placement
 	address   string
 	upstreams []string
+	// assignedURLs are the upstreams that a sharded fleet gives the node's group.
+	assignedURLs []string
 }
 
 // loadDeviceList reads the list at path, or standard input for "-".
 func loadDeviceList(command *cobra.Command, path string, defaultRole auth.Role, defaultDatabase string) ([]listedNode, error) {
+	nodes, err := loadPlacedDeviceList(command, path, defaultRole, defaultDatabase)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkUnsharded(nodes); err != nil {
+		return nil, newExitError(exitUsage, "%s: %w", path, err)
+	}
+	return nodes, nil
+}
+
+// loadPlacedDeviceList is loadDeviceList for a list that may have values in shardColumns.
+func loadPlacedDeviceList(command *cobra.Command, path string, defaultRole auth.Role, defaultDatabase string) ([]listedNode, error) {
 	input, err := openInput(command, path)
 	if err != nil {
 		return nil, err
@@ -116,7 +132,7 @@ func validateHeader(header []string) error {
 	for index, column := range header {
 		switch {
 		case column == "" || strings.HasPrefix(column, "#"):
-		case !slices.Contains(deviceListColumns, column):
+		case !slices.Contains(deviceListColumns, column) && !slices.Contains(shardColumns, column):
 			return fmt.Errorf("unknown column %q; expected one of %s, or %q for a column of your own", column, strings.Join(deviceListColumns, ", "), "#"+column)
 		case slices.Index(header, column) != index:
 			return fmt.Errorf("the header has two columns named %q", column)
@@ -149,11 +165,20 @@ func parseDeviceRow(header, cells []string, defaultRole auth.Role, defaultDataba
 		}
 	}
 	node := listedNode{address: row["address"], upstreams: splitNames(row["upstream"])}
+	node.Region, node.GatewayPair = row["region"], row["gateway"]
 	read, readError := parseChannelCell(row["read"])
 	write, err := parseChannelCell(row["write"])
 	if err = cmp.Or(readError, err); err == nil {
 		role := cmp.Or(auth.Role(strings.ToLower(row["role"])), defaultRole)
-		node.Credential, err = newCredential(row["name"], role, cmp.Or(row["database"], defaultDatabase), read, write)
+		if role == config.RoleGateway {
+			if len(read)+len(write) > 0 {
+				return node, errors.New("a gateway takes no grants; it reads the channels of its depots and tablets")
+			}
+			node.Credential, node.IsGateway = auth.Credential{Name: row["name"], Role: auth.RoleDepot}, true
+			return node, auth.ValidateName(node.Name)
+		}
+		groups := append([]string(nil), splitNames(row["group"])...) // An empty cell keeps the groups that the name had.
+		node.Credential, err = newCredential(row["name"], role, cmp.Or(row["database"], defaultDatabase), read, write, groups...)
 	}
 	return node, err
 }
@@ -176,7 +201,7 @@ func splitNames(cell string) []string {
 
 // addGrants merges a further row of the same name.
 func (n *listedNode) addGrants(row listedNode) error {
-	if row.Role != n.Role || len(row.Grants) == 0 || row.address != "" && row.address != n.address ||
+	if row.Role != n.Role || len(row.Grants) == 0 || len(n.Grants) == 0 || len(row.Groups) > 0 && !slices.Equal(row.Groups, n.Groups) || row.address != "" && row.address != n.address ||
 		len(row.upstreams) > 0 && !slices.Equal(row.upstreams, n.upstreams) {
 		return fmt.Errorf("%q is repeated, but not with the same role, address and upstream and another database", n.Name)
 	}
@@ -193,6 +218,9 @@ func listCredentials(nodes []listedNode) []auth.Credential {
 	credentials := make([]auth.Credential, len(nodes))
 	for index, node := range nodes {
 		credentials[index] = node.Credential
+		if len(node.upstreams) > 0 {
+			credentials[index].Forwarders = node.upstreams
+		}
 	}
 	return credentials
 }

@@ -50,7 +50,7 @@ An export is no snapshot of a database that is being written; a backup is.`,
 			err = g.printResult(g.command, map[string]int{"exported": e.lineCount}, func(w io.Writer) { fmt.Fprintf(w, "Exported %d lines.\n", e.lineCount) })
 		}
 		if err == nil && e.lostCount > 0 {
-			return newExitError(exitCorruption, "the export has every document, but the content of %d attachments is missing or lost; their documents have stubs, which import refuses", e.lostCount)
+			return newExitError(exitCorruption, "the export has every document, but the content of %d attachments is missing or lost; they are stubs, which import stores as missing", e.lostCount)
 		}
 		return err
 	})
@@ -96,10 +96,10 @@ func (e *exporter) buildWinnersPath(includesData bool) string {
 // exportWinners reads one response, and continues in pages if that breaks.
 func (e *exporter) exportWinners(ctx context.Context) error {
 	var lastKey []byte
-	if err := e.copyDocuments(ctx, http.MethodGet, e.buildWinnersPath(true), nil, "doc", func(text []byte) error {
+	if err := e.copyDocuments(ctx, http.MethodGet, e.buildWinnersPath(true), nil, "doc", refuseStubs(func(text []byte) error {
 		lastKey = append(lastKey[:0], getLeafKey(text)...)
 		return e.writeLine(text)
-	}); !mayBeLostContent(err) {
+	})); !mayBeLostContent(err) {
 		return err
 	}
 	lastID, err := decodeLeafID(lastKey)

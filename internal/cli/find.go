@@ -13,6 +13,7 @@ import (
 
 	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/internal/config"
+	"github.com/portmere/coppice/internal/query"
 	"github.com/portmere/coppice/internal/selector"
 )
 
@@ -71,6 +72,52 @@ func newFindCommand(g *globalOptions) *cobra.Command {
 	flags.StringVar(&indexName, "index", "", "use the index with this `name`; a partial index is used only then")
 	flags.BoolVar(&explains, "explain", false, "print the index that the query would use instead")
 	return command
+}
+
+func newCountCommand(g *globalOptions) *cobra.Command {
+	var groupBy []string
+	var indexName string
+	command := g.newClientCommand(&cobra.Command{
+		Use:     "count DATABASE SELECTOR",
+		GroupID: groupDocuments,
+		Short:   "Count the documents that match a selector, in groups",
+		Example: `  coppice count orders '{"status":"open"}' --by crew`,
+		Args:    validateDatabaseArguments(2, 2),
+	}, func(ctx context.Context, c *client.Client, arguments []string) error {
+		text, err := readBodyArgument(g.command, arguments[1])
+		if err != nil {
+			return err
+		}
+		groupBy = config.TrimItems(groupBy)
+		request := map[string]any{"group_by": groupBy, "use_index": indexName}
+		if request["selector"], err = parseSelectorArgument("SELECTOR", text); err != nil {
+			return err
+		}
+		var counts query.Counts
+		if err := c.DoJSON(ctx, http.MethodPost, client.JoinPath(arguments[0], "_count"), request, &counts); err != nil {
+			return err
+		}
+		return g.printResult(g.command, counts, func(w io.Writer) { printCounts(w, groupBy, counts) })
+	})
+	command.Flags().StringSliceVar(&groupBy, "by", nil, "`fields` to group by")
+	command.Flags().StringVar(&indexName, "index", "", "count only the documents in the index with this `name`")
+	return command
+}
+
+func printCounts(w io.Writer, groupBy []string, counts query.Counts) {
+	if len(groupBy) == 0 {
+		fmt.Fprintln(w, counts.Total)
+		return
+	}
+	rows := [][]any{{"COUNT", strings.Join(groupBy, ", ")}}
+	for _, row := range counts.Rows {
+		values := make([]string, len(row.Key))
+		for column, value := range row.Key {
+			values[column] = string(value)
+		}
+		rows = append(rows, []any{row.Count, strings.Join(values, ", ")})
+	}
+	printTable(w, rows)
 }
 
 func listSortFields(names []string, isDescending bool) (fields []map[string]string) {

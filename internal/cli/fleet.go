@@ -1,16 +1,20 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/internal/config"
+	"github.com/portmere/coppice/internal/fieldmerge"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -18,11 +22,12 @@ const fleetListHelp = deviceListHelp + `
 
 A hub or a depot also needs the column address (HOST:PORT). The column upstream
 names the servers that a node tries before the hubs. A node subscribes to the
-channels that it may read.`
+channels that it may read. A sharded fleet adds the role gateway, and the columns
+region and gateway (the name of a pair).`
 
 func newFleetCommand(g *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "fleet", Short: "Set up a private fleet with TLS and credentials", GroupID: groupSecurity}
-	command.AddCommand(newFleetInitCommand(g), newFleetAddCommand(g), &cobra.Command{
+	command.AddCommand(newFleetInitCommand(g), newFleetAddCommand(g), newFleetShardCommand(g), &cobra.Command{
 		Use: "renew-certificates DIRECTORY", Short: "Write a new certificate for every hub and depot", Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			fleet, err := loadFleetDirectory(arguments[0])
@@ -43,6 +48,7 @@ func newFleetCommand(g *globalOptions) *cobra.Command {
 func newFleetInitCommand(g *globalOptions) *cobra.Command {
 	var hubAddresses []string
 	var listPath, database string
+	var shardCount int
 	command := &cobra.Command{
 		Use:   "init DIRECTORY",
 		Short: "Create a certificate authority, and a ready-to-run directory for every node",
@@ -57,18 +63,15 @@ func newFleetInitCommand(g *globalOptions) *cobra.Command {
 		if request.Lifetime, err = convertLifetime(*dayCount); err != nil {
 			return err
 		}
-		var nodes []listedNode
-		for index, address := range hubAddresses {
-			nodes = append(nodes, listedNode{Credential: auth.Credential{Name: fmt.Sprintf("hub-%d", index+1), Role: auth.RoleHub}, address: address})
-		}
+		nodes := parseHubAddresses(hubAddresses, 1)
 		if listPath != "" {
-			listed, err := loadDeviceList(command, listPath, auth.RoleTablet, database)
+			listed, err := loadPlacedDeviceList(command, listPath, auth.RoleTablet, database)
 			if err != nil {
 				return err
 			}
 			nodes = append(nodes, listed...)
 		}
-		if err := initializeFleet(arguments[0], database, nodes, request); err != nil {
+		if err := initializeFleet(arguments[0], database, shardCount, nodes, request); err != nil {
 			return err
 		}
 		return g.printFleetNodes(command, arguments[0], nodes, nil)
@@ -76,17 +79,36 @@ func newFleetInitCommand(g *globalOptions) *cobra.Command {
 	command.Flags().StringArrayVar(&hubAddresses, "hub", nil, "`HOST:PORT` of a hub; repeat it for hub-1, hub-2, ...")
 	command.Flags().StringVar(&listPath, "list", "", "CSV `file` of depots and tablets; - is standard input")
 	command.Flags().StringVar(&database, "database", "", "the database that the fleet syncs")
+	command.Flags().IntVar(&shardCount, "shards", 0, "permanent number of shards; each --hub is then REGION=HOST:PORT")
 	_ = command.MarkFlagRequired("database")
 	return command
 }
 
+// parseHubAddresses converts the values of --hub to hubs whose names count from firstNumber.
+func parseHubAddresses(hubAddresses []string, firstNumber int) (nodes []listedNode) {
+	for index, address := range hubAddresses {
+		hub := listedNode{Credential: auth.Credential{Name: fmt.Sprintf("hub-%d", firstNumber+index), Role: auth.RoleHub}, address: address}
+		if region, rest, hasRegion := strings.Cut(address, "="); hasRegion {
+			hub.Region, hub.address = region, rest
+		}
+		nodes = append(nodes, hub)
+	}
+	return nodes
+}
+
 // initializeFleet creates the fleet's directory, or leaves nothing behind.
-func initializeFleet(path, database string, nodes []listedNode, request auth.IssueRequest) (err error) {
+func initializeFleet(path, database string, shardCount int, nodes []listedNode, request auth.IssueRequest) (err error) {
 	if _, err := newCredential("fleet", auth.RoleTablet, database, []string{auth.AllChannels}, nil); err != nil {
 		return newExitError(exitUsage, "--database: %w", err)
 	}
-	fleet := &fleetDirectory{path: path, Databases: []string{database}}
-	if err := fleet.addNodes(nodes); err != nil {
+	fleet := &fleetDirectory{path: path, Databases: []string{database}, ShardCount: shardCount}
+	directory := newPairDirectory(nil)
+	if shardCount != 0 {
+		err = fleet.addShardedNodes(nodes, directory)
+	} else {
+		err = cmp.Or(checkUnsharded(nodes), fleet.addNodes(nodes))
+	}
+	if err != nil {
 		return newExitError(exitUsage, "%w", err)
 	}
 	issuerIndex := slices.IndexFunc(nodes, func(node listedNode) bool { return node.Role == auth.RoleHub })
@@ -106,25 +128,37 @@ func initializeFleet(path, database string, nodes []listedNode, request auth.Iss
 	}
 	request.Credentials = listCredentials(nodes)
 	issuerName := nodes[issuerIndex].Name
-	issued, err := issueOffline(filepath.Join(path, issuerName, nodeDataDirectory), issuerName, request)
+	issued, err := issueOffline(filepath.Join(path, issuerName), issuerName, request, database, directory.listChangedGroups())
 	if err != nil {
 		return err
 	}
 	return fleet.writeNodes(nodes, issued)
 }
 
-// issueOffline issues the first credentials in the data directory of a hub that has not yet run.
-func issueOffline(dataDirectory, hubName string, request auth.IssueRequest) (issued []auth.IssuedCredential, err error) {
+// defaultHistoryDays is twice the three weeks for which a tablet may be offline. A conflict cannot be explained without earlier history.
+const defaultHistoryDays = 45
+
+// issueOffline issues the first credentials, the policy of database and groups, in the data directory of a hub that has not yet run.
+func issueOffline(hubDirectory, hubName string, request auth.IssueRequest, database string, groups []auth.Group) (issued []auth.IssuedCredential, err error) {
+	dataDirectory, settings := filepath.Join(hubDirectory, nodeDataDirectory), config.Config{Path: filepath.Join(hubDirectory, nodeConfigFile)}
 	hubStore, err := store.Open(store.Options{Directory: dataDirectory})
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, hubStore.Close()) }()
-	authenticator, err := auth.New(auth.Options{Store: hubStore, NodeName: hubName, Directory: dataDirectory})
+	authenticator, err := auth.New(auth.Options{Store: hubStore, NodeName: hubName, Directory: dataDirectory, IdentityPath: settings.GetIdentityPath()})
 	if err != nil {
 		return nil, err
 	}
 	defer authenticator.Close()
+	if err := authenticator.PutPolicy(database, &fieldmerge.Policy{HistoryDays: defaultHistoryDays}); err != nil {
+		return nil, err
+	}
+	for _, group := range groups {
+		if err := authenticator.PutGroup(group); err != nil {
+			return nil, err
+		}
+	}
 	return authenticator.Issue(request)
 }
 
@@ -146,6 +180,9 @@ func newFleetAddCommand(g *globalOptions) *cobra.Command {
 		fleet, err := loadFleetDirectory(arguments[0])
 		if err != nil {
 			return err
+		}
+		if fleet.ShardCount > 0 {
+			return g.extendShardedFleet(command, fleet, listPath, lifetime)
 		}
 		nodes, err := loadDeviceList(command, listPath, auth.RoleTablet, fleet.Databases[0])
 		if err != nil {

@@ -35,17 +35,21 @@ const (
 
 // fleetDirectory holds a fleet's certificate authority, its manifest (the exported fields) and a subdirectory per node.
 type fleetDirectory struct {
-	Databases []string      `json:"databases"`
-	Servers   []fleetServer `json:"servers"`
+	Databases  []string      `json:"databases"`
+	Servers    []fleetServer `json:"servers"`
+	ShardCount int           `json:"shard_count,omitzero"`
 
 	path      string
 	authority *certificate.Authority
+	// formerHubs is set while a fleet is converted. The new hubs copy the credentials from those.
+	formerHubs []fleetServer
 }
 
 type fleetServer struct {
 	Name    string    `json:"name"`
 	Role    auth.Role `json:"role"`
 	Address string    `json:"address"`
+	placement
 }
 
 func (s fleetServer) getURL() *url.URL { return &url.URL{Scheme: "https", Host: s.Address} }
@@ -86,7 +90,7 @@ func (f *fleetDirectory) addNodes(nodes []listedNode) error {
 		}
 		usedNames[strings.ToLower(node.Name)] = true
 		for database, grant := range node.Grants {
-			if len(grant.Read) == 0 {
+			if len(grant.Read) == 0 && !node.IsGateway {
 				return fmt.Errorf("%s %q reads no channel of %q, so it has no subscription", node.Role, node.Name, database)
 			}
 			if !slices.Contains(f.Databases, database) {
@@ -106,7 +110,7 @@ func (f *fleetDirectory) addNodes(nodes []listedNode) error {
 		if slices.ContainsFunc(f.Servers, func(server fleetServer) bool { return server.Address == node.address }) {
 			return fmt.Errorf("%s %q has the address %q of another server", node.Role, node.Name, node.address)
 		}
-		f.Servers = append(f.Servers, fleetServer{node.Name, node.Role, node.address})
+		f.Servers = append(f.Servers, fleetServer{node.Name, node.Role, node.address, node.placement})
 	}
 	for _, node := range nodes {
 		for _, name := range node.upstreams {
@@ -180,24 +184,32 @@ func (f *fleetDirectory) buildConfig(node listedNode, index int) config.Config {
 			settings.Links = append(settings.Links, config.Link{Database: database, Peers: serverURLs, TokenFile: nodeTokenFile})
 		}
 	}
-	for _, database := range slices.Sorted(maps.Keys(node.Grants)) {
-		link := config.Link{Database: database, Upstreams: serverURLs, TokenFile: nodeTokenFile}
-		if read := node.Grants[database].Read; !slices.Contains(read, auth.AllChannels) {
-			link.Channels = read
-		}
-		settings.Links = append(settings.Links, link)
+	databases := slices.Sorted(maps.Keys(node.Grants))
+	if len(databases) == 0 && len(node.Groups) > 0 {
+		databases = f.Databases
 	}
+	// A link that names no channels follows the grants, so a hub can move the node without an edit of this file.
+	for _, database := range databases {
+		settings.Links = append(settings.Links, config.Link{Database: database, Upstreams: serverURLs, FollowGroups: true, TokenFile: nodeTokenFile})
+	}
+	f.applyShardMap(&settings, node)
 	return settings
 }
 
 // listServerURLs returns the node's own upstreams, then the other hubs, rotated by index to spread first choices.
+// In a sharded fleet, the upstreams of its group replace the hubs.
 func (f *fleetDirectory) listServerURLs(node listedNode, index int) []string {
 	var urls, hubURLs []string
 	for _, name := range node.upstreams {
 		urls = append(urls, f.findServer(name).getURL().String())
 	}
+	for _, serverURL := range node.assignedURLs {
+		if !slices.Contains(urls, serverURL) {
+			urls = append(urls, serverURL)
+		}
+	}
 	for _, server := range f.Servers {
-		if server.Role == auth.RoleHub && server.Name != node.Name && !slices.Contains(node.upstreams, server.Name) {
+		if f.ShardCount == 0 && server.Role == auth.RoleHub && server.Name != node.Name && !slices.Contains(node.upstreams, server.Name) {
 			hubURLs = append(hubURLs, server.getURL().String())
 		}
 	}

@@ -78,6 +78,19 @@ func (f *fleetDirectory) planHubUpdates(earlierHubs []fleetServer) (updates []hu
 
 // addPeers returns the configuration at path, with peers added to each link that has no upstream.
 func addPeers(path string, peers []string) ([]byte, error) {
+	return editConfig(path, func(settings *config.Config) {
+		for index := range settings.Links {
+			for _, peer := range peers {
+				if link := &settings.Links[index]; len(link.Upstreams) == 0 && !slices.Contains(link.Peers, peer) {
+					link.Peers = append(link.Peers, peer)
+				}
+			}
+		}
+	})
+}
+
+// editConfig returns the configuration at path as edit has changed it.
+func editConfig(path string, edit func(*config.Config)) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -87,13 +100,7 @@ func addPeers(path string, peers []string) ([]byte, error) {
 	if err := toml.NewDecoder(config.NewTextReader(file)).DisallowUnknownFields().Decode(&settings); err != nil {
 		return nil, err
 	}
-	for index := range settings.Links {
-		for _, peer := range peers {
-			if link := &settings.Links[index]; len(link.Upstreams) == 0 && !slices.Contains(link.Peers, peer) {
-				link.Peers = append(link.Peers, peer)
-			}
-		}
-	}
+	edit(&settings)
 	return toml.Marshal(settings)
 }
 

@@ -67,7 +67,7 @@ func (e *importEntry) selectRevision() {
 }
 
 func (e *importEntry) hasValidationFunction() bool {
-	if !strings.HasPrefix(e.ID, document.DesignPrefix) {
+	if !document.IsDesignID(e.ID) {
 		return false
 	}
 	parsed, err := document.ParseValue(e.Text)

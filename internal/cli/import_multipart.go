@@ -80,11 +80,12 @@ func encodeMultipartHead(parsed *document.Parsed) ([]byte, error) {
 		Stub             bool   `json:"stub,omitzero"`
 		Follows          bool   `json:"follows,omitzero"`
 		ContentSHA256    any    `json:"content_sha256,omitzero"`
+		ContentLost      any    `json:"content_lost,omitzero"`
 	}
 	// The parts must have the order of the members.
 	attachments := []byte{'{'}
 	for index, a := range parsed.Attachments {
-		head := attachmentHead{a.ContentType, a.Digest, a.Encoding, a.Length, a.RevisionPosition, a.Stub, !a.Stub, a.ContentSHA256}
+		head := attachmentHead{a.ContentType, a.Digest, a.Encoding, a.Length, a.RevisionPosition, a.Stub, !a.Stub, a.ContentSHA256, a.ContentLost}
 		if !a.Stub && a.Encoding == "" {
 			head.Length = int64(len(a.Data))
 		}

@@ -22,6 +22,13 @@ func newKeyCommand(g *globalOptions) *cobra.Command {
 			})
 		},
 	}, &cobra.Command{
+		Use: "identities", Short: "List the identity keys of all hubs", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return printRows(g, command, "/_keys", "identities", []any{"ID", "NAME", "STATUS"}, func(row auth.IdentityInfo) []any {
+				return []any{row.ID, row.Name, row.Status}
+			})
+		},
+	}, &cobra.Command{
 		Use: "rotate", Short: "Retire this hub's signing key; issued tokens stay valid", Args: cobra.NoArgs,
 		Example: "  coppice key rotate --config hub-1/coppice.toml",
 		RunE: func(command *cobra.Command, _ []string) error {

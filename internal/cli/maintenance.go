@@ -35,7 +35,7 @@ FILE must not exist, and appears only when it is complete. "-" is standard outpu
 		Args:    cobra.ExactArgs(1),
 	}, func(ctx context.Context, c *client.Client, arguments []string) error {
 		var byteCount int64
-		path, holdName := "/_backup", ""
+		path, holdName, backupID := "/_backup", "", ""
 		if hasReferences {
 			path += "?object_references=true"
 		}
@@ -45,7 +45,7 @@ FILE must not exist, and appears only when it is complete. "-" is standard outpu
 				return err
 			}
 			defer response.Body.Close()
-			holdName = response.Header.Get(httpapi.HoldHeader)
+			holdName, backupID = response.Header.Get(httpapi.HoldHeader), response.Header.Get(httpapi.BackupHeader)
 			// A proxy may answer in place of the server, or hide that the response was aborted.
 			counter := &countingWriter{Writer: w}
 			err = store.VerifyBackup(io.TeeReader(response.Body, counter))
@@ -56,6 +56,12 @@ FILE must not exist, and appears only when it is complete. "-" is standard outpu
 		})
 		if err != nil {
 			return explainIncompleteResponse(ctx, c, err)
+		}
+		// The file is valid without the confirmation, which a server of 0.4.0 does not take.
+		if backupID != "" {
+			if err := c.DoJSON(ctx, http.MethodPut, client.JoinPath("_backup", backupID), nil, nil); err != nil {
+				g.command.PrintErrf("coppice: warning: the node has not recorded this backup, so drops wait for the next one: %v\n", err)
+			}
 		}
 		result := map[string]any{"file": arguments[0], "bytes": byteCount}
 		if holdName != "" {
@@ -91,7 +97,7 @@ func (g *globalOptions) newOfflineCommand(command *cobra.Command, run func(optio
 		// No offline command runs maintenance, so the profile selects only memory and the disk reserve.
 		profile := store.ProfileDepot
 		if g.hasConfigFile() {
-			profile = node.GetProfile(node.Role(settings.Role))
+			profile = node.GetProfile(node.Role(settings.GetNodeRole()))
 		}
 		err = run(store.Options{Directory: settings.Data, Profile: profile, Objects: objects, ObserveMigration: g.reportMigration}, arguments)
 		switch {
@@ -129,7 +135,7 @@ To inspect old data instead, pass --detach.`,
 		}
 		defer input.Close()
 		defer context.AfterFunc(g.command.Context(), func() { input.Close() })()
-		// The log tells of a backup that is too old.
+		// The log tells of a backup that is too old, and of objects that the bucket lacks.
 		options.RestoresDetached, options.Logger = detaches, server.NewLogger(config.Log{Level: "error"}, g.command.ErrOrStderr())
 		if file, isFile := input.(*os.File); isFile {
 			info, err := file.Stat()
@@ -217,7 +223,7 @@ func newOverrideRecoveryCommand(g *globalOptions) *cobra.Command {
 	return g.newClientCommand(&cobra.Command{
 		Use:     "override-recovery DATABASE",
 		GroupID: groupOperate,
-		Short:   "Make a restored or empty node serve before it has caught up",
+		Short:   "Make a node serve before it has caught up or has a witness",
 		Long: `Make a database answer clients although it has not caught up from its upstreams or peers.
 Clients may read stale documents, and their edits to those become explicit conflicts.`,
 		Example: "  coppice override-recovery orders",

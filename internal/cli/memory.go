@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/notify"
 )
 
 // journal/tablet-memory.md has the gain and the cost of each setting in this file.
@@ -29,7 +30,9 @@ const (
 	heapHeadroomBytes, upstreamHeapHeadroomBytes = 4 << 20, 32 << 20
 	maxGCPercent                                 = 400
 	// The heap of a tablet grows by only heapHeadroomBytes, or by minTabletGCPercent. Without cgo, most of it is memtables.
-	minTabletGCPercent = 50
+	minTabletGCPercent = 25
+	// A catch-up raises the heap of a tablet by at least catchUpHeapBytes, so an earlier collection would not lower its peak.
+	catchUpHeapBytes = 10 << 20
 )
 
 func tuneRuntimeForTablet() {
@@ -42,19 +45,43 @@ func tuneRuntimeForTablet() {
 	}
 }
 
-// setHeapHeadroom sets the GC percent for the current live heap, unless GOGC does.
-func setHeapHeadroom(headroomBytes uint64, isTablet bool) {
-	if os.Getenv("GOGC") != "" {
-		return
-	}
+func readLiveHeapBytes() uint64 {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(live)
-	headroomPercent := int(100 * headroomBytes / max(live[0].Value.Uint64(), heapHeadroomBytes))
-	if isTablet {
-		debug.SetGCPercent(max(headroomPercent, minTabletGCPercent))
-	} else {
-		debug.SetGCPercent(min(100+headroomPercent, maxGCPercent))
+	return live[0].Value.Uint64()
+}
+
+// A heapPolicy selects the GC percent.
+type heapPolicy struct {
+	isTablet      bool
+	headroomBytes uint64
+	// idleLiveBytes is the live heap after the last release.
+	idleLiveBytes uint64
+}
+
+func (p *heapPolicy) computeGCPercent(liveBytes uint64) int {
+	headroomBytes := p.headroomBytes
+	if minGoalBytes := p.idleLiveBytes + catchUpHeapBytes; p.isTablet && liveBytes+headroomBytes < minGoalBytes {
+		headroomBytes = min(minGoalBytes-liveBytes, catchUpHeapBytes)
 	}
+	headroomPercent := int(100 * headroomBytes / max(liveBytes, heapHeadroomBytes))
+	if p.isTablet {
+		return max(headroomPercent, minTabletGCPercent)
+	}
+	return min(100+headroomPercent, maxGCPercent)
+}
+
+// notifyAfterCollection signals collected after the next garbage collection.
+func notifyAfterCollection(collected chan struct{}) {
+	runtime.AddCleanup(new(*byte), func(collected chan struct{}) { notify.Send(collected) }, collected)
+}
+
+// releaseMemory uses one processor on a tablet: runtime.GC yields after each span that it sweeps, which would wake the other one.
+func releaseMemory(ctx context.Context, n *node.Node) {
+	if n.Role() == node.RoleTablet {
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	}
+	_ = n.Store().ReleaseMemory(ctx) // the store logs its own failures and recovers from them
 }
 
 // releaseMemoryWhenIdle returns the caches and the free heap of a tablet, or of any node with
@@ -62,34 +89,45 @@ func setHeapHeadroom(headroomBytes uint64, isTablet bool) {
 func releaseMemoryWhenIdle(ctx context.Context, n *node.Node) {
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
 	var previousBytes, releasedAtBytes uint64
-	headroomBytes, isTablet := uint64(heapHeadroomBytes), n.Role() == node.RoleTablet
-	for interval := idleInterval; ; {
-		setHeapHeadroom(headroomBytes, isTablet)
+	policy := heapPolicy{isTablet: n.Role() == node.RoleTablet, headroomBytes: heapHeadroomBytes}
+	timer, collected := time.NewTimer(idleInterval), make(chan struct{}, 1)
+	if policy.isTablet {
+		notifyAfterCollection(collected)
+	}
+	for gcPercent := 0; ; {
+		if percent := policy.computeGCPercent(readLiveHeapBytes()); percent != gcPercent && os.Getenv("GOGC") == "" {
+			gcPercent = percent
+			debug.SetGCPercent(percent)
+		}
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(interval):
+		case <-collected:
+			notifyAfterCollection(collected)
+			continue
+		case <-timer.C:
 		}
 		metrics.Read(samples)
 		allocatedBytes := samples[0].Value.Uint64()
-		interval = memoryCheckInterval
+		interval := memoryCheckInterval
 		switch {
 		case allocatedBytes-releasedAtBytes < minReleaseBytes:
 		case allocatedBytes-previousBytes >= idleAllocationBytes:
 			interval = idleInterval
 			if incoming := n.Statistics(); incoming.Sessions+incoming.ActiveSessions > 0 {
 				interval = upstreamIdleInterval
-				if !isTablet {
-					headroomBytes = upstreamHeapHeadroomBytes
+				if !policy.isTablet {
+					policy.headroomBytes = upstreamHeapHeadroomBytes
 				}
 			}
 		default:
 			releasedAtBytes = allocatedBytes
-			if isTablet || n.Store().Statistics().EngineBytes <= maxSmallStoreBytes {
-				headroomBytes = heapHeadroomBytes
-				_ = n.Store().ReleaseMemory(ctx) // the store logs its own failures and recovers from them
+			if policy.isTablet || n.Store().Statistics().EngineBytes <= maxSmallStoreBytes {
+				releaseMemory(ctx, n)
+				policy.headroomBytes, policy.idleLiveBytes = heapHeadroomBytes, readLiveHeapBytes()
 			}
 		}
+		timer.Reset(interval)
 		previousBytes = allocatedBytes
 	}
 }

@@ -42,7 +42,7 @@ func (g *globalOptions) loadSyncConfig() (config.Config, *store.StoredProfile, e
 	if err := settings.Validate(); err != nil {
 		return settings, nil, err
 	}
-	if err := node.CheckRole(directory, node.Role(settings.Role)); err != nil {
+	if err := node.CheckRole(directory, node.Role(settings.GetNodeRole())); err != nil {
 		return settings, nil, newExitError(exitUsage, "%s: %w", settings.Data, err)
 	}
 	return settings, directory.Profile, nil

@@ -75,9 +75,10 @@ func newStatusCommand(g *globalOptions) *cobra.Command {
 		}
 		var server struct {
 			damageStatus
-			Auth          *node.AuthStatus          `json:"auth"`
-			DiskFull      bool                      `json:"disk_full"`
-			ObjectStorage *node.ObjectStorageStatus `json:"object_storage"`
+			Auth           *node.AuthStatus          `json:"auth"`
+			DiskFull       bool                      `json:"disk_full"`
+			ObjectStorage  *node.ObjectStorageStatus `json:"object_storage"`
+			AwaitingBackup []string                  `json:"drops_awaiting_backup"`
 		}
 		if err := c.DoJSON(ctx, http.MethodGet, "/_status", nil, &server); err != nil {
 			return err
@@ -86,6 +87,9 @@ func newStatusCommand(g *globalOptions) *cobra.Command {
 		if server.ObjectStorage != nil {
 			result["object_storage"] = server.ObjectStorage
 		}
+		if len(server.AwaitingBackup) > 0 {
+			result["drops_awaiting_backup"] = server.AwaitingBackup
+		}
 		return g.printResult(g.command, result, func(w io.Writer) {
 			fmt.Fprintf(w, "Server %s\n", c.URL())
 			if server.DiskFull {
@@ -93,6 +97,12 @@ func newStatusCommand(g *globalOptions) *cobra.Command {
 			}
 			if objects := server.ObjectStorage; objects != nil {
 				fmt.Fprintf(w, "Object storage, as uploader %s: %s\n", objects.Uploader, cmp.Or(objects.Error, "available"))
+				if objects.UncoveredCount > 0 {
+					fmt.Fprintf(w, "%d unused objects wait for a peer or for 'coppice backup'.\n", objects.UncoveredCount)
+				}
+			}
+			for _, database := range server.AwaitingBackup {
+				fmt.Fprintf(w, "Drops in %s wait for a backup: nodes keep the reassigned documents that they have edited until 'coppice backup'.\n", database)
 			}
 			printDamage(w, server.Damage)
 			printAuthStatus(w, server.Auth)
@@ -191,6 +201,9 @@ func (d databaseStatus) listRows() (rows [][]any) {
 	addRow("sync", state)
 	addRow("server", cmp.Or(s.Server, "none reached yet"))
 	addRow("pending edits", s.PendingEdits)
+	if s.AwaitingBackupCount > 0 {
+		addRow("drops waiting for a backup of the hub", s.AwaitingBackupCount)
+	}
 	addRow("last complete sync", formatTime(s.LastComplete))
 	addRow("last error", s.LastError)
 	if a := s.Attachments; a != nil {

@@ -22,8 +22,9 @@ type revisionTree struct {
 		Revision revtree.RevisionID `json:"rev"`
 		Deleted  bool               `json:"deleted"`
 	} `json:"leaves"`
-	DeleteConflict bool `json:"delete_conflict"`
-	Revisions      []struct {
+	DeleteConflict  bool `json:"delete_conflict"`
+	ChannelConflict bool `json:"channel_conflict"`
+	Revisions       []struct {
 		Revision revtree.RevisionID `json:"rev"`
 		Parent   revtree.RevisionID `json:"parent"`
 	} `json:"revisions"`
@@ -66,6 +67,8 @@ func (t *revisionTree) draw(w io.Writer, showAll bool) {
 			labels[leaf.Revision] = "  (deleted)"
 		case index == 0 && t.DeleteConflict:
 			labels[leaf.Revision] = "  (winner, in conflict with a deletion)"
+		case index == 0 && t.ChannelConflict:
+			labels[leaf.Revision] = "  (winner, in conflict with the current channels)"
 		case index == 0:
 			labels[leaf.Revision] = "  (winner)"
 		default:

@@ -24,15 +24,7 @@ func newUserCommand(g *globalOptions) *cobra.Command {
 				return []any{row.Name, row.Admin, formatGrants(row.Grants)}
 			})
 		},
-	}, &cobra.Command{
-		Use: "remove NAME", Short: "Remove a user on every server and end its sessions", Args: cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			if err := g.callServer(command.Context(), http.MethodDelete, client.JoinPath("_users", arguments[0]), nil, nil); err != nil {
-				return err
-			}
-			return g.printConfirmation(command, arguments[0], "Removed user %s.")
-		},
-	})
+	}, g.newRemoveCommand("Remove a user on every server and end its sessions", "_users", "Removed user %s."))
 	return addClientFlags(command)
 }
 

@@ -106,16 +106,22 @@ func (c *Client) Do(ctx context.Context, method, path, contentType string, body 
 // DoJSON sends requestBody as JSON and decodes the response into responseBody.
 // Either may be nil. A []byte requestBody is sent unchanged.
 func (c *Client) DoJSON(ctx context.Context, method, path string, requestBody, responseBody any) error {
+	_, err := c.ExchangeJSON(ctx, method, path, requestBody, responseBody)
+	return err
+}
+
+// ExchangeJSON is DoJSON for a caller that needs the status of a successful response.
+func (c *Client) ExchangeJSON(ctx context.Context, method, path string, requestBody, responseBody any) (status int, _ error) {
 	encoded, isRaw := requestBody.([]byte)
 	if !isRaw && requestBody != nil {
 		var err error
 		if encoded, err = json.Marshal(requestBody); err != nil {
-			return err
+			return 0, err
 		}
 	}
 	response, err := c.Do(ctx, method, path, "application/json", bytes.NewReader(encoded))
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer response.Body.Close()
 	if responseBody == nil {
@@ -124,7 +130,7 @@ func (c *Client) DoJSON(ctx context.Context, method, path string, requestBody, r
 		err = json.UnmarshalRead(response.Body, responseBody)
 	}
 	if err != nil {
-		return fmt.Errorf("read the response to %s %s: %w", method, path, err)
+		return 0, fmt.Errorf("read the response to %s %s: %w", method, path, err)
 	}
-	return nil
+	return response.StatusCode, nil
 }

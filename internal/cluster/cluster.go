@@ -93,10 +93,10 @@ func (c *Cluster) Nodes() []*Node {
 	return slices.Clone(c.nodes)
 }
 
-// Start starts the hubs, then the depots, then the tablets, skipping nodes
+// Start starts the hubs, then the gateways and depots, then the tablets, skipping nodes
 // that are running. It returns when all are ready.
 func (c *Cluster) Start(ctx context.Context) error {
-	for _, role := range []string{"hub", "depot", "tablet"} {
+	for _, role := range []string{"hub", config.RoleGateway, "depot", "tablet"} {
 		nodes := slices.DeleteFunc(c.Nodes(), func(n *Node) bool { return n.Config.Role != role || n.PID() != 0 })
 		if err := ForEach(ctx, nodes, func(ctx context.Context, n *Node) error { return n.Start(ctx) }); err != nil {
 			return err

@@ -15,11 +15,13 @@ type Topology struct {
 	Database                          string
 	HubCount, DepotCount, TabletCount int
 	RevsLimit                         int
+	// With a ShardCount, pairs of gateways take the position of the hubs for depots and tablets. Crews are dealt round-robin to the pairs.
+	ShardCount, GatewayCount int
 }
 
 // Fleet is the nodes of a Topology by role.
 type Fleet struct {
-	Hubs, Depots, Tablets []*Node
+	Hubs, Gateways, Depots, Tablets []*Node
 }
 
 // Validate checks the node counts.
@@ -28,7 +30,7 @@ func (t Topology) Validate() error {
 		return fmt.Errorf("invalid topology of %d hubs, %d depots and %d tablets: expected at least one hub and no negative count",
 			t.HubCount, t.DepotCount, t.TabletCount)
 	}
-	return nil
+	return t.validateShards()
 }
 
 // CrewCount returns the number of crews. A fleet without depots has one.
@@ -49,6 +51,9 @@ func (c *Cluster) AddFleet(topology Topology) (Fleet, error) {
 	if fleet.Hubs, err = c.addLinkedNodes("hub", topology.HubCount, topology); err != nil {
 		return fleet, err
 	}
+	if fleet.Gateways, err = c.addLinkedNodes(config.RoleGateway, topology.GatewayCount, topology); err != nil {
+		return fleet, err
+	}
 	if fleet.Depots, err = c.addLinkedNodes("depot", topology.DepotCount, topology); err != nil {
 		return fleet, err
 	}
@@ -60,16 +65,23 @@ func (c *Cluster) AddFleet(topology Topology) (Fleet, error) {
 		index %= len(fleet.Hubs)
 		return slices.Concat(fleet.Hubs[index:], fleet.Hubs[:index])
 	}
-	for index, hub := range fleet.Hubs {
-		hub.Config.Links[0].Peers = ListAdminURLs(rotateHubs(index)[1:]...)
+	listUpstreams := func(_, rotation int) []*Node { return rotateHubs(rotation) }
+	if topology.ShardCount > 0 {
+		fleet.linkShards(topology)
+		listUpstreams = fleet.listGatewayPair
+	} else {
+		for index, hub := range fleet.Hubs {
+			hub.Config.Links[0].Peers = ListAdminURLs(rotateHubs(index)[1:]...)
+		}
 	}
 	for index, depot := range fleet.Depots {
 		link := &depot.Config.Links[0]
 		depotChannel, crewChannel := FormatChannels(index)
-		link.Channels, link.Upstreams = []string{depotChannel, crewChannel}, ListAdminURLs(rotateHubs(index)...)
+		link.Channels, link.Upstreams = []string{depotChannel, crewChannel}, ListAdminURLs(listUpstreams(index, index)...)
 	}
 	for index, tablet := range fleet.Tablets {
-		crewIndex, upstreams := index%topology.CrewCount(), rotateHubs(index)
+		crewIndex := index % topology.CrewCount()
+		upstreams := listUpstreams(crewIndex, index)
 		if len(fleet.Depots) > 0 {
 			upstreams = slices.Insert(upstreams, 0, fleet.Depots[crewIndex])
 		}

@@ -15,13 +15,18 @@ type Config struct {
 	Listen        string        `toml:"listen"`
 	Name          string        `toml:"name,omitempty"`
 	Role          string        `toml:"role"`
+	Region        string        `toml:"region,omitempty"`
 	Admin         Admin         `toml:"admin"`
 	TLS           TLS           `toml:"tls,omitempty"`
 	HTTP          HTTP          `toml:"http"`
 	Storage       Storage       `toml:"storage,omitempty"`
 	ObjectStorage ObjectStorage `toml:"object_storage,omitempty"`
 	Log           Log           `toml:"log"`
+	Shards        Shards        `toml:"shards,omitempty"`
 	Links         []Link        `toml:"link,omitempty"`
+
+	// Path is the file that the settings were read from, or "".
+	Path string `toml:"-"`
 }
 
 // Admin is the built-in administrator account.
@@ -48,7 +53,7 @@ type HTTP struct {
 // Storage overrides the role's storage profile.
 type Storage struct {
 	CacheMiB int `toml:"cache_mib,omitempty"`
-	// FingerprintMiB is nil for the default. Zero keeps no fingerprints.
+	// FingerprintMiB is nil for the default. Zero keeps only the fingerprints of unsent edits. Servers ignore it.
 	FingerprintMiB *float64 `toml:"fingerprint_mib,omitempty"`
 }
 
@@ -62,6 +67,7 @@ type Log struct {
 type Link struct {
 	Database            string   `toml:"database"`
 	Upstreams           []string `toml:"upstreams,omitempty"`
+	FollowGroups        bool     `toml:"follow_groups,omitempty"`
 	Peers               []string `toml:"peers,omitempty"`
 	Channels            []string `toml:"channels,omitempty"`
 	Token               string   `toml:"token,omitempty"`

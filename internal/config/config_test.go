@@ -49,7 +49,7 @@ token = "from-file"
 	}
 	expected := Default()
 	expected.Data, expected.Name, expected.Role, expected.Listen = filepath.Join(directory, "state"), "environment", "depot", "127.0.0.1:3"
-	expected.Admin.PasswordFile = "password"
+	expected.Admin.PasswordFile, expected.Path = "password", filepath.Join(directory, filepath.Base(c.Path))
 	expected.Links = []Link{{Database: "orders", Upstreams: []string{"https://a.example"}, Channels: []string{"b", "c"}, TokenFile: "token"}}
 	if !reflect.DeepEqual(c, expected) {
 		t.Errorf("Load() = %+v, expected %+v", c, expected)
@@ -119,6 +119,7 @@ func TestWriteFileRoundTrip(t *testing.T) {
 	expected.Data = t.TempDir()
 	expected.Links = []Link{{Database: "orders", Peers: []string{"https://b.example"}, RevsLimit: 100}}
 	path := filepath.Join(expected.Data, "node.toml")
+	expected.Path = path
 	if err := expected.WriteFile(path); err != nil {
 		t.Fatal(err)
 	}

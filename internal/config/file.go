@@ -2,6 +2,7 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -48,6 +49,7 @@ func (c *Config) readFile(path string) error {
 	if err := checkFileKeys(content); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
+	c.Path = path
 	paths := []*string{&c.Data, &c.Admin.PasswordFile, &c.TLS.Certificate, &c.TLS.Key, &c.TLS.CAFile, &c.ObjectStorage.SecretKeyFile, &c.ObjectStorage.CAFile}
 	for index := range c.Links {
 		paths = append(paths, &c.Links[index].TokenFile)
@@ -118,4 +120,17 @@ func (c *Config) WriteFile(path string) error {
 		return err
 	}
 	return os.WriteFile(path, content, 0o600)
+}
+
+// GetIdentityPath returns the file outside the data directory that holds a hub's identity key. It is
+// beside the configuration file, or else beside the first token file. It is "" if there is neither.
+func (c *Config) GetIdentityPath() string {
+	path := c.Path
+	for _, link := range c.Links {
+		path = cmp.Or(path, link.TokenFile)
+	}
+	if path == "" {
+		return ""
+	}
+	return path + ".identity.pem"
 }

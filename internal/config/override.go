@@ -32,7 +32,7 @@ func (c *Config) listSettings() []setting {
 		{"http.cors_origins", "cors-origins", &c.HTTP.CORSOrigins, "browser origins allowed by CORS"},
 		{"http.max_connections", "max-connections", &c.HTTP.MaxConnections, "limit on open client connections"},
 		{"storage.cache_mib", "cache-mib", &c.Storage.CacheMiB, "block cache size in MiB (default: by role)"},
-		{"storage.fingerprint_mib", "fingerprint-mib", &c.Storage.FingerprintMiB, "disk budget per database for fingerprints of pruned revisions, in MiB (default: by role)"},
+		{"storage.fingerprint_mib", "fingerprint-mib", &c.Storage.FingerprintMiB, "a tablet's disk budget per database for fingerprints of pruned revisions, in MiB (default: 0.25)"},
 		{"object_storage.endpoint", "object-endpoint", &c.ObjectStorage.Endpoint, "`URL` of an S3-compatible server for a hub's attachments (default: the data directory)"},
 		{"object_storage.bucket", "object-bucket", &c.ObjectStorage.Bucket, "bucket for attachments"},
 		{"object_storage.prefix", "object-prefix", &c.ObjectStorage.Prefix, "prefix of all object names"},
@@ -51,6 +51,7 @@ func (l *Link) listSettings() []setting {
 	return []setting{
 		{"link.database", "database", &l.Database, "database that the sync flags apply to"},
 		{"link.upstreams", "upstream", &l.Upstreams, "server URLs to sync with, in failover order"},
+		{"link.follow_groups", "follow-groups", &l.FollowGroups, "prefer the upstreams that the credential's groups assign"},
 		{"link.peers", "peer", &l.Peers, "URLs of the other hubs"},
 		{"link.channels", "channels", &l.Channels, "channels to hold (default: all documents)"},
 		{"link.token_file", "link-token-file", &l.TokenFile, "`file` that holds the credential presented to upstreams and peers"},

@@ -23,7 +23,7 @@ func (c *Config) Validate() error {
 		key, value string
 		allowed    []string
 	}{
-		{"role", c.Role, []string{"hub", "depot", "tablet"}},
+		{"role", c.GetNodeRole(), []string{"hub", "depot", "tablet"}},
 		{"log.level", c.Log.Level, []string{"debug", "info", "warn", "error"}},
 		{"log.format", c.Log.Format, []string{"text", "json"}},
 	} {
@@ -53,14 +53,18 @@ func (c *Config) Validate() error {
 	if err := c.ValidateObjectStorage(); err != nil {
 		return err
 	}
+	if err := c.validateShards(); err != nil {
+		return err
+	}
 	for _, origin := range c.HTTP.CORSOrigins {
 		if !isOrigin(origin) {
 			return newError("http.cors_origins", "%q is not * or an origin as a browser sends it: scheme://host[:port] without a wildcard, path or default port", origin)
 		}
 	}
-	for index, link := range c.Links {
+	links := c.ExpandLinks()
+	for index, link := range links {
 		key := fmt.Sprintf("link[%d]", index)
-		if slices.ContainsFunc(c.Links[:index], func(other Link) bool { return other.Database == link.Database }) {
+		if slices.ContainsFunc(links[:index], func(other Link) bool { return other.Database == link.Database }) {
 			return newError(key+".database", "%q has more than one link", link.Database)
 		}
 		if err := link.validate(key); err != nil {

@@ -2,6 +2,7 @@ package console
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -19,13 +20,31 @@ import (
 	"github.com/portmere/coppice/internal/store"
 )
 
-const devicePageLength = 50
+const (
+	devicePageLength = 50
+	// shardTimeout keeps an unresponsive hub from delaying the overview that reports it.
+	shardTimeout = 3 * time.Second
+)
+
+// A ShardSummarizer sums the shards of the sharded database, without its name.
+type ShardSummarizer func(context.Context) (DatabaseSummary, error)
 
 // NewAPIHandler serves GET /_utils/api/. The caller must admit administrators only.
-func NewAPIHandler(n *node.Node) http.Handler {
+func NewAPIHandler(n *node.Node, summarizeShards ShardSummarizer) http.Handler {
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /_utils/api/overview", func(w http.ResponseWriter, _ *http.Request) {
-		writeJSON(w, http.StatusOK, readOverview(n))
+	mux.HandleFunc("GET /_utils/api/overview", func(w http.ResponseWriter, r *http.Request) {
+		result := readOverview(n)
+		if name := n.Store().ShardLayout().Database; n.IsRouted(name) {
+			ctx, cancel := context.WithTimeout(r.Context(), shardTimeout)
+			defer cancel()
+			summary, err := summarizeShards(ctx)
+			if err != nil {
+				result.Problems = append(result.Problems, fmt.Sprintf("database %s: its counts are unknown: %v", name, err))
+			}
+			summary.Name = name
+			result.Databases = slices.Insert(result.Databases, 0, summary)
+		}
+		writeJSON(w, http.StatusOK, result)
 	})
 	mux.HandleFunc("GET /_utils/api/devices", func(w http.ResponseWriter, r *http.Request) { serveDevices(w, r, n) })
 	return mux
@@ -38,16 +57,18 @@ type overview struct {
 	Problems  []string          `json:"problems"`
 	DiskBytes uint64            `json:"disk_bytes"`
 	Sync      node.Statistics   `json:"sync"`
-	Databases []databaseSummary `json:"databases"`
+	Databases []DatabaseSummary `json:"databases"`
 	Tasks     []tasks.Task      `json:"tasks"`
 }
 
-type databaseSummary struct {
-	Name          string `json:"name"`
-	DocumentCount uint64 `json:"document_count"`
-	ConflictCount uint64 `json:"conflict_count"`
-	DiskBytes     uint64 `json:"disk_bytes"`
-	Compacting    bool   `json:"compacting"`
+// A DatabaseSummary is a row of the overview.
+type DatabaseSummary struct {
+	Name               string `json:"name"`
+	DocumentCount      uint64 `json:"document_count"`
+	ConflictCount      uint64 `json:"conflict_count"`
+	PendingRecordCount int    `json:"pending_record_count"`
+	DiskBytes          uint64 `json:"disk_bytes"`
+	Compacting         bool   `json:"compacting"`
 }
 
 func readOverview(n *node.Node) overview {
@@ -67,11 +88,11 @@ func readOverview(n *node.Node) overview {
 		result.Problems = append(result.Problems, "This node is set offline, so it opens no sync session.")
 	}
 	result.Problems = append(result.Problems, listManualLinkProblems(n)...)
-	for _, name := range n.Store().DatabaseNames() {
-		// An error means that the database was deleted since it was listed.
+	for _, name := range n.ListLogicalNames() {
+		// An error means that the database is sharded, or was deleted since it was listed.
 		if database, err := n.Store().Database(name); err == nil && !store.IsSystemDatabase(name) {
 			info := database.Info()
-			result.Databases = append(result.Databases, databaseSummary{name, info.DocumentCount, info.ConflictCount, database.EstimateDiskBytes() + database.AttachmentBytes(), info.CompactRunning})
+			result.Databases = append(result.Databases, DatabaseSummary{name, info.DocumentCount, info.ConflictCount, database.CountPendingRecords(), database.EstimateDiskBytes() + database.AttachmentBytes(), info.CompactRunning})
 		}
 	}
 	return result
@@ -109,72 +130,36 @@ func listStorageProblems(storage store.Statistics) (problems []string) {
 	return problems
 }
 
-// deviceStates lists the states of a device, from the most to the least recent contact.
-var deviceStates = []string{"connected", "day", "week", "three_weeks", "stale"}
-
-func classifyDevice(device devices.Device, now time.Time) string {
-	const day = 24 * time.Hour
-	switch age := now.Sub(device.LastContact); {
-	case device.Connected:
-		return "connected"
-	case age < day:
-		return "day"
-	case age < 7*day:
-		return "week"
-	case age < 21*day:
-		return "three_weeks"
-	}
-	return "stale"
-}
-
 type devicePage struct {
 	Time time.Time `json:"time"`
 	// Counts covers every device by state, and MatchCount those that pass the filters.
-	Counts     map[string]int `json:"counts"`
-	MatchCount int            `json:"match_count"`
-	PageLength int            `json:"page_length"`
-	Devices    []deviceRow    `json:"devices"`
-}
-
-type deviceRow struct {
-	devices.Device
-	State string `json:"state"`
-}
-
-// selectDevices returns one page of the devices whose name contains search and, unless state is
-// empty, that are in that state.
-func selectDevices(known []devices.Device, now time.Time, state, search string, skip int) devicePage {
-	page := devicePage{Time: now, Counts: map[string]int{}, PageLength: devicePageLength}
-	search = strings.ToLower(search)
-	for _, device := range known {
-		row := deviceRow{device, classifyDevice(device, now)}
-		page.Counts[row.State]++
-		if (state != "" && state != row.State) || !strings.Contains(strings.ToLower(device.Name), search) {
-			continue
-		}
-		page.MatchCount++
-		if page.MatchCount > skip && len(page.Devices) < devicePageLength {
-			page.Devices = append(page.Devices, row)
-		}
-	}
-	return page
+	Counts       map[string]int `json:"counts"`
+	MatchCount   int            `json:"match_count"`
+	PendingCount int            `json:"pending_count"`
+	PageLength   int            `json:"page_length"`
+	Devices      []devices.Row  `json:"devices"`
 }
 
 func serveDevices(w http.ResponseWriter, r *http.Request, n *node.Node) {
 	query := r.URL.Query()
 	skip, err := strconv.ParseUint(cmp.Or(query.Get("skip"), "0"), 10, 31)
-	state := query.Get("state")
-	if err != nil || (state != "" && !slices.Contains(deviceStates, state)) {
-		writeError(w, http.StatusBadRequest, "bad_request", "skip must be a non-negative integer, and state one of "+strings.Join(deviceStates, ", "))
+	selection := devices.Query{State: query.Get("state"), Search: query.Get("search"), Skip: int(skip), Limit: devicePageLength}
+	if selection.State == "pending" {
+		selection.State, selection.HasPendingEdits = "", true
+	}
+	if err != nil || (selection.State != "" && !slices.Contains(devices.States, selection.State)) {
+		writeError(w, http.StatusBadRequest, "bad_request", "skip must be a non-negative integer, and state pending or one of "+strings.Join(devices.States, ", "))
 		return
 	}
-	switch known, err := n.Devices(query.Get("database")); {
+	// Each replica on the hub of a sharded database has the same devices.
+	names := append(n.ListStoredNames(query.Get("database")), query.Get("database"))
+	switch page, err := n.ListDevices(r.Context(), names[0], selection); {
 	case errors.Is(err, store.ErrDatabaseNotFound), errors.Is(err, store.ErrIllegalDatabaseName):
 		writeError(w, http.StatusNotFound, "not_found", "Database does not exist.")
 	case err != nil:
 		writeError(w, http.StatusInternalServerError, "internal_server_error", err.Error())
 	default:
-		writeJSON(w, http.StatusOK, selectDevices(known, time.Now(), state, query.Get("search"), int(skip)))
+		writeJSON(w, http.StatusOK, devicePage{time.Now(), page.Counts, page.Total, page.PendingDeviceCount, devicePageLength, page.Rows})
 	}
 }
 

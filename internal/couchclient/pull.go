@@ -92,6 +92,13 @@ type revisionReference struct {
 }
 
 func (p *puller) copyPage(ctx context.Context, source page, result *pageResult) error {
+	if err := p.copyMissingRevisions(ctx, source, result); err != nil {
+		return err
+	}
+	return p.copyDeletedChannels(ctx, source.changes)
+}
+
+func (p *puller) copyMissingRevisions(ctx context.Context, source page, result *pageResult) error {
 	missing, err := p.findMissingRevisions(source.changes, result)
 	if err != nil || len(missing) == 0 {
 		return err
@@ -189,11 +196,15 @@ func (p *puller) findMissingRevisions(changes []change, result *pageResult) ([]r
 // fetchRevisions streams _bulk_get. It calls visit for each leaf that is or extends a reference,
 // or once with nil data and the cause if there is none.
 func (r *remoteDatabase) fetchRevisions(ctx context.Context, references []revisionReference, visit func(reference revisionReference, data jsontext.Value, cause remote.StatusError) error) error {
+	return r.streamBulkGet(ctx, url.Values{"revs": {"true"}, "latest": {"true"}, "att_encoding_info": {"true"}}, references, visit)
+}
+
+// streamBulkGet calls visit for each revision with which _bulk_get answers references under query.
+func (r *remoteDatabase) streamBulkGet(ctx context.Context, query url.Values, references []revisionReference, visit func(reference revisionReference, data jsontext.Value, cause remote.StatusError) error) error {
 	input, err := json.Marshal(map[string]any{"docs": references})
 	if err != nil {
 		return err
 	}
-	query := url.Values{"revs": {"true"}, "latest": {"true"}, "att_encoding_info": {"true"}}
 	response, err := r.sendRequest(ctx, request{method: http.MethodPost, path: "/_bulk_get", query: query}.withJSON(input))
 	if err != nil {
 		return err
@@ -221,7 +232,7 @@ func (r *remoteDatabase) fetchRevisions(ctx context.Context, references []revisi
 			if err := visit(reference, nil, remote.StatusError{Kind: "too_large", Reason: errResponseTooLarge.Error()}); err != nil || index == len(references)-1 {
 				return err
 			}
-			return r.fetchRevisions(ctx, references[index+1:], visit)
+			return r.streamBulkGet(ctx, query, references[index+1:], visit)
 		} else if err != nil {
 			return fmt.Errorf("_bulk_get of %s: read document %q: %w", r.url, reference.ID, err)
 		}

@@ -3,6 +3,7 @@ package couchclient
 import (
 	"context"
 	"errors"
+	"net/url"
 	"slices"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -79,4 +80,38 @@ func (p *puller) includesAllLiveLeaves(id string, paths [][]revtree.RevisionID, 
 		return true, nil
 	}
 	return includesAll, err
+}
+
+// copyDeletedChannels reads the parents of the tombstones that have created a document without channels, and writes them with only
+// their channels. The readers of those then get the deletion. The source has a parent's body until it is compacted.
+func (p *puller) copyDeletedChannels(ctx context.Context, changes []change) error {
+	var parents []revisionReference
+	for _, entry := range changes {
+		if !entry.isDeleted {
+			continue
+		}
+		// The page has already reported a document that is absent or unreadable here.
+		_ = p.local.View(entry.id, func(d *store.Document) error {
+			if d.State.IsCopiedDeletion() && len(d.State.CurrentChannels()) == 0 {
+				if path := d.State.Path(d.State.Winner().ID); len(path) > 1 {
+					parents = append(parents, revisionReference{entry.id, path[1].String()})
+				}
+			}
+			return nil
+		})
+	}
+	if len(parents) == 0 {
+		return nil
+	}
+	var edits []store.Edit
+	err := p.remote.streamBulkGet(ctx, url.Values{}, parents, func(reference revisionReference, data jsontext.Value, _ remote.StatusError) error {
+		if parent, err := document.Parse(data); err == nil && parent.Revision.String() == reference.Revision && len(parent.Channels) > 0 {
+			edits = append(edits, store.Edit{ID: reference.ID, Path: []revtree.RevisionID{parent.Revision}, Body: parent.Body, Channels: parent.Channels})
+		}
+		return nil
+	})
+	if err == nil && len(edits) > 0 {
+		_, err = p.local.Write(edits)
+	}
+	return err
 }

@@ -17,12 +17,12 @@ import (
 //
 //	block:   2 × the width of a reference + 1 if it continues the table of writers,
 //	         length of all ids, the ids [t], entries
-//	entry:   entry flags + leaf count × entryLeafUnit, id length or reference [v], dots, [fields], leaves, [check [v]]
+//	entry:   [windowMarker, digest [v]], entry flags + leaf count × entryLeafUnit, id length or reference [v], dots, [fields], leaves, [check [v]]
 //	dots:    count; for each, 1 + the index of its writer in the table, or 0 and a new writer; abridged counter
-//	leaf:    leaf flags, generation, then the id's fingerprint [v] for a leaf that the receiver holds, or else
-//	         hash [v], revtree flags, leaf dots, [fields], path, body, [check [v]]
+//	leaf:    a byte of leaf flags, generation, then the id's fingerprint [v] for a leaf that the receiver holds, or else
+//	         [hash [v]], revtree flags, leaf dots, [fields], path, body, [check [v]]
 //	leaf dots: count; for each, 1 + its index in the entry's dots, or 0 and a dot
-//	path:    count, then a length and the encoded hashes [v]
+//	path:    count; unless it is 0, [held byte [v]], then the packed hashes [v], or a length and the encoded hashes [v]
 //	body:    copy count; for each copy, the text before it [t], its length, [anchor [v]]; the last text [t]
 //
 // A text ends with a zero byte. Only an entry without a sent leaf has its own check.
@@ -39,17 +39,25 @@ const (
 	entryLeafUnit
 )
 
+// windowMarker, which is the header of no entry, and the state's digest [v] precede the entry of a wide state; see window.go.
+const windowMarker = 0
+
 // Leaf flags.
 const (
 	leafIsSent = 1 << iota
 	leafHasFields
 	// leafPathIsComplete marks a path that reaches the sender's oldest retained ancestor.
 	leafPathIsComplete
-	// leafReservedFlag is set only toward a tablet of 0.3.0, at its request.
-	leafReservedFlag
+	// leafPathIsPacked marks the output of revtree.PackAncestors. Release 0.4.0 lacks it, and the flags after leafHashIsOpaque.
+	leafPathIsPacked
 	// leafHashIsOpaque marks a hash that is a length and its text.
 	leafHashIsOpaque
-	leafFlagLimit
+	// leafPathEndsAtHeld replaces the last ancestor, which the receiver holds, with a byte of its fingerprint. The check covers the rest.
+	leafPathEndsAtHeld
+	// leafIDIsDerived omits the hash, which is the result of deriveID. The check covers it, if the entry has one.
+	leafIDIsDerived
+	// leafPathIsAbbreviated, with leafPathIsPacked, replaces the hashes after the parent with their fingerprints.
+	leafPathIsAbbreviated
 )
 
 const (
@@ -62,7 +70,7 @@ const (
 	maxSharedWriterCount = 4096
 
 	maxLeafCount, maxDotCount = 16, 128
-	maxBlockCopyCount         = fullCopyCount + maxLeafCount*maxRunCount
+	maxBlockCopyCount         = fullCopyCount + revtree.MaxWindowLeaves*maxRunCount
 	maxCopyBytes              = 1 << 30
 
 	// MaxExpandedBytes is the size of states after which a receiver may fail the remaining entries of a block.

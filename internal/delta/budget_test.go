@@ -14,7 +14,7 @@ func TestFailingSearchesUseUpTheBudget(t *testing.T) {
 		valid := patch{copies: []patchCopy{{text: []byte("{"), length: 300, anchor: computeAnchor(source[500_000:]) & 0xffff}}, lastText: []byte("}")}
 		check := computeLeafCheck(0, append(append([]byte("{"), source[500_000:]...), '}'))
 		isApplied := func(expectedCheck uint64) bool {
-			_, isFound := valid.apply(nil, source, 0, expectedCheck, budget)
+			_, isFound := valid.apply(nil, source, func(body []byte) (bool, int) { return computeLeafCheck(0, body) == expectedCheck, len(body) }, budget)
 			return isFound
 		}
 		if !isApplied(check) || budget.getRemainingWork() != maxWastedWork {

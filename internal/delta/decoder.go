@@ -19,6 +19,8 @@ type Entry struct {
 	leaves []entryLeaf
 	// check is set only if no leaf is sent.
 	check uint64
+	// digest is set only for a wide state.
+	digest revtree.Digest
 }
 
 type abridgedDot struct {
@@ -28,11 +30,11 @@ type abridgedDot struct {
 
 type entryLeaf struct {
 	flags int
-	// generation and fingerprint identify a leaf that is not sent.
+	// generation and fingerprint identify a leaf that is not sent. For another, fingerprint identifies the held end of its path.
 	generation  uint64
 	fingerprint uint16
 
-	// encoded lacks the dots and the body.
+	// encoded lacks the dots, the body, and what the flags omit.
 	encoded revtree.EncodedLeaf
 	dots    []abridgedDot
 	patch   patch
@@ -43,6 +45,8 @@ type blockDecoder struct {
 	structure, ids, text, verbatim     binread.Decoder
 	writers                            []revtree.WriterID
 	referenceBytes, remainingCopyCount int
+	// ancestors holds the unpacked paths.
+	ancestors []byte
 }
 
 // A Decoder decodes the blocks of one sender in order. The zero value is ready.
@@ -72,6 +76,9 @@ func (decoder *Decoder) Decode(block Block) (entries []Entry, err error) {
 
 func (d *blockDecoder) readEntry() (e Entry) {
 	header := d.structure.ReadCount((maxLeafCount+1)*entryLeafUnit - 1)
+	if header == windowMarker {
+		e.digest, header = revtree.Digest(d.verbatim.ReadFixed(checkBytes)), d.structure.ReadCount((min(revtree.MaxWindowLeaves, len(d.structure.Data))+1)*entryLeafUnit-1)
+	}
 	e.flags, e.leaves = header%entryLeafUnit, make([]entryLeaf, header/entryLeafUnit)
 	if e.flags&entryHasID != 0 {
 		e.ID = string(d.ids.ReadBytes(d.structure.ReadUvarint()))
@@ -94,7 +101,7 @@ func (d *blockDecoder) readEntry() (e Entry) {
 		e.check = d.verbatim.ReadFixed(checkBytes)
 	}
 	const standaloneFlags = entryIsStandalone | entryHasID | entryHasWholeVersionVector | entryHasFields
-	if len(e.leaves) == 0 || e.ID == "" && e.Reference.byteCount == 0 || e.isStandalone() && e.flags != standaloneFlags {
+	if len(e.leaves) == 0 || e.ID == "" && e.Reference.byteCount == 0 || e.isStandalone() && (e.flags != standaloneFlags || e.IsWindow()) {
 		d.structure.Fail()
 	}
 	return e
@@ -112,13 +119,13 @@ func (d *blockDecoder) readDot() abridgedDot {
 }
 
 func (d *blockDecoder) readLeaf(e *Entry, l *entryLeaf) {
-	l.flags, l.generation = d.structure.ReadCount(leafFlagLimit-1), d.structure.ReadUvarint()
+	l.flags, l.generation = int(d.structure.ReadFixed(1)), d.structure.ReadUvarint()
 	if l.flags&leafIsSent == 0 {
 		l.fingerprint = uint16(d.verbatim.ReadFixed(fingerprintBytes))
 	} else {
 		d.readSentLeaf(e, l)
 	}
-	if l.flags&leafReservedFlag != 0 || e.isStandalone() && (l.flags&leafIsSent == 0 || l.needsSource()) {
+	if e.isStandalone() && (l.flags&(leafIsSent|leafPathEndsAtHeld) != leafIsSent || l.needsSource()) {
 		d.structure.Fail()
 	}
 }
@@ -138,9 +145,7 @@ func (d *blockDecoder) readSentLeaf(e *Entry, l *entryLeaf) {
 	if l.flags&leafHasFields != 0 {
 		l.encoded.Fields = d.structure.ReadField()
 	}
-	if l.encoded.AncestorCount = d.structure.ReadCount(revtree.MaxPathLength); l.encoded.AncestorCount > 0 {
-		l.encoded.Ancestors = d.verbatim.ReadBytes(d.structure.ReadUvarint())
-	}
+	d.readPath(l)
 	l.patch = d.readPatch()
 	if !e.isStandalone() {
 		l.check = d.verbatim.ReadFixed(checkBytes)
@@ -150,7 +155,9 @@ func (d *blockDecoder) readSentLeaf(e *Entry, l *entryLeaf) {
 func (d *blockDecoder) readRevisionID(l *entryLeaf) revtree.RevisionID {
 	if l.flags&leafHashIsOpaque == 0 {
 		var hash [hashBytes]byte
-		copy(hash[:], d.verbatim.ReadBytes(hashBytes))
+		if l.flags&leafIDIsDerived == 0 {
+			copy(hash[:], d.verbatim.ReadBytes(hashBytes))
+		}
 		return revtree.NewHashedRevisionID(l.generation, hash)
 	}
 	id, err := revtree.NewRevisionID(l.generation, string(d.verbatim.ReadField()))

@@ -22,6 +22,10 @@ type Options struct {
 	PeerDocumentCount uint64
 	// MaxEntryBytes, unless 0, limits the entry before compression.
 	MaxEntryBytes int
+	// OmitsRouting tells that the receiver runs release 0.4.0.
+	OmitsRouting bool
+	// AbbreviatesPaths sends a tablet the ancestors after the parent as fingerprints.
+	AbbreviatesPaths bool
 }
 
 // An Encoder builds one Block at a time. The zero value is ready.
@@ -38,12 +42,12 @@ type Encoder struct {
 	finished []byte
 
 	// The remaining fields are scratch space.
-	state              stampedState
-	sentDots, leafDots []revtree.Dot
-	encodedID          []byte
-	patch              patch
-	checker            checker
-	differ             differ
+	state                  stampedState
+	sentDots, leafDots     []revtree.Dot
+	encodedID, encodedDots []byte
+	patch                  patch
+	checker                checker
+	differ                 differ
 }
 
 // Len returns the size of the unfinished block before compression. It is 0 only without entries.
@@ -99,10 +103,16 @@ func (e *Encoder) truncate(p position) {
 }
 
 // AppendEntry adds document to the block. It adds nothing and returns false if the block is full,
-// the entry is too large, or the state is not narrow.
+// the entry is too large, or the receiver cannot use the window of a wide state.
 func (e *Encoder) AppendEntry(document *Document, options *Options) bool {
-	if e.IsFull() || e.state.load(document) != nil || len(e.state.Leaves) > maxLeafCount || len(e.state.versionVector) > maxDotCount {
+	if e.IsFull() || e.state.load(document) != nil || len(e.state.Leaves) > maxLeafCount && document.WindowDigest == 0 || len(e.state.versionVector) > maxDotCount {
 		return false
+	}
+	if document.WindowDigest != 0 && !e.restrictWindow(document, options) {
+		return false
+	}
+	if options.OmitsRouting {
+		e.state.OmitRouting()
 	}
 	if e.entryCount == 0 {
 		e.referenceBytes = selectReferenceBytes(options.PeerDocumentCount)
@@ -141,6 +151,9 @@ func (e *Encoder) appendState(document *Document, options *Options) bool {
 	}
 	flags := selectFlag(entryIsStandalone, base == 0) | selectFlag(entryHasID, base == 0 || e.referenceBytes == 0) |
 		selectFlag(entryHasWholeVersionVector, len(e.sentDots) == len(s.versionVector)) | selectFlag(entryHasFields, s.fieldsStamp > base)
+	if document.WindowDigest != 0 {
+		columns.Structure, columns.Verbatim = append(columns.Structure, windowMarker), appendFixed(columns.Verbatim, uint64(document.WindowDigest), checkBytes)
+	}
 	columns.Structure = appendCount(columns.Structure, flags+len(s.Leaves)*entryLeafUnit)
 	if flags&entryHasID != 0 {
 		columns.Structure, e.ids = appendCount(columns.Structure, len(id)), append(e.ids, id...)
@@ -199,16 +212,9 @@ func (e *Encoder) appendDot(id string, dot revtree.Dot) {
 }
 
 func (e *Encoder) appendLeaf(id string, leaf *revtree.EncodedLeaf, stamps *leafStamps, base uint64, options *Options) bool {
-	columns, ancestorCount := &e.columns, stamps.countNewAncestors(leaf, options.Base)
-	flags := leafIsSent | selectFlag(leafHasFields, stamps.fields > base) | selectFlag(leafHashIsOpaque, leaf.ID.IsOpaque()) |
-		selectFlag(leafPathIsComplete, ancestorCount == leaf.AncestorCount)
-	columns.Structure = binary.AppendUvarint(appendCount(columns.Structure, flags), leaf.ID.Generation())
-	if leaf.ID.IsOpaque() {
-		columns.Verbatim = appendField(columns.Verbatim, []byte(leaf.ID.Hash()))
-	} else {
-		e.encodedID = revtree.AppendRevisionID(e.encodedID[:0], leaf.ID)
-		columns.Verbatim = append(columns.Verbatim, e.encodedID[len(e.encodedID)-hashBytes:]...)
-	}
+	columns, flagsOffset, hashOffset := &e.columns, len(e.columns.Structure), len(e.columns.Verbatim)
+	columns.Structure = binary.AppendUvarint(append(columns.Structure, 0), leaf.ID.Generation())
+	flags := leafIsSent | selectFlag(leafHasFields, stamps.fields > base) | selectFlag(leafHashIsOpaque, leaf.ID.IsOpaque())
 	columns.Structure = append(columns.Structure, leaf.Flags)
 	if !e.appendLeafDots(id, leaf) {
 		return false
@@ -216,15 +222,22 @@ func (e *Encoder) appendLeaf(id string, leaf *revtree.EncodedLeaf, stamps *leafS
 	if flags&leafHasFields != 0 {
 		columns.Structure = appendField(columns.Structure, leaf.Fields)
 	}
-	columns.Structure = appendCount(columns.Structure, ancestorCount)
-	if ancestors := leaf.GetNewestAncestors(ancestorCount); ancestorCount > 0 {
-		columns.Structure, columns.Verbatim = appendCount(columns.Structure, len(ancestors)), append(columns.Verbatim, ancestors...)
+	pathFlags, heldFingerprint := e.appendPath(leaf, stamps, base == 0, options)
+	switch {
+	case leaf.ID.IsOpaque():
+		columns.Verbatim = slices.Insert(columns.Verbatim, hashOffset, appendField(nil, []byte(leaf.ID.Hash()))...)
+	case pathFlags&leafPathIsPacked != 0 && canOmitID(leaf, stamps, base == 0):
+		flags |= leafIDIsDerived
+	default:
+		e.encodedID = revtree.AppendRevisionID(e.encodedID[:0], leaf.ID)
+		columns.Verbatim = slices.Insert(columns.Verbatim, hashOffset, e.encodedID[len(e.encodedID)-hashBytes:]...)
 	}
+	columns.Structure[flagsOffset] = byte(flags | pathFlags)
 	e.patch.build(leaf.Body, stamps.runs, base)
 	e.copyCount += len(e.patch.copies)
 	isValid := e.patch.appendTo(columns)
 	if base > 0 {
-		columns.Verbatim = appendFixed(columns.Verbatim, computeLeafCheck(e.checker.computeHeaderCheck(leaf), leaf.Body), checkBytes)
+		columns.Verbatim = appendFixed(columns.Verbatim, computeLeafCheck(e.checker.computeHeaderCheck(leaf)^heldFingerprint, leaf.Body), checkBytes)
 	}
 	return isValid
 }
@@ -270,15 +283,15 @@ func (e *Encoder) markBodiesHeld(base uint64) {
 func (e *Encoder) rebaseStamps(base, omitAfter uint64) {
 	s := &e.state
 	var source []byte
-	hasOwnLeaf := false
+	var received []*revtree.EncodedLeaf
 	for index := range s.Leaves {
-		if s.leafStamps[index].getArrival() <= omitAfter {
-			hasOwnLeaf = true
-		} else if body := s.Leaves[index].Body; len(body) > len(source) {
-			source = body
+		if leaf := &s.Leaves[index]; s.leafStamps[index].getArrival() > omitAfter {
+			if received = append(received, leaf); len(leaf.Body) > len(source) {
+				source = leaf.Body
+			}
 		}
 	}
-	if source == nil || !hasOwnLeaf {
+	if source == nil || len(received) == len(s.Leaves) {
 		return
 	}
 	e.markHeaderPending()
@@ -289,6 +302,10 @@ func (e *Encoder) rebaseStamps(base, omitAfter uint64) {
 			stamps.runs, stamps.marks = append(stamps.runs[:0], run{len(leaf.Body), base, 0}), append(stamps.marks[:0], mark{base, leaf.ID.Generation()})
 		case arrival > base:
 			stamps.runs = spliceRuns(stamps.runs[:0], []run{{len(source), base, 0}}, e.differ.findMatches(source, leaf.Body), pendingSequence)
+			// A receiver that has pruned the fork needs the whole path.
+			if !slices.ContainsFunc(received, func(other *revtree.EncodedLeaf) bool { return leaf.FindForkGeneration(other) > 0 }) {
+				stamps.marks = append(stamps.marks[:0], mark{arrival, leaf.ID.Generation()})
+			}
 		default:
 			continue
 		}

@@ -18,14 +18,16 @@ type Local struct {
 
 // An Expander turns entries into transfers. It holds scratch space, and the zero value is ready.
 type Expander struct {
+	// OmitsRouting tells that the sender runs release 0.4.0.
+	OmitsRouting bool
 	// Budget, if set, bounds the searches that fail.
 	Budget *Budget
 
 	local, result                           revtree.EncodedState
 	localVersionVector, versionVector, dots revtree.VersionVector
-	// encodedDots and bodies hold the buffers of result.Leaves.
-	encodedDots, bodies [][]byte
-	checker             checker
+	// encodedDots, paths and bodies hold the buffers of result.Leaves.
+	encodedDots, paths, bodies [][]byte
+	checker                    checker
 }
 
 // Expand returns a new transfer with the sender's exact state of the document id, or nil if local
@@ -53,15 +55,6 @@ func (x *Expander) Expand(entry *Entry, id string, local Local) []byte {
 // NeedsLocal reports whether Expand depends on what the receiver holds.
 func (e *Entry) NeedsLocal() bool { return !e.isStandalone() || !e.hasAllPaths() }
 
-func (e *Entry) hasAllPaths() bool {
-	for index := range e.leaves {
-		if flags := e.leaves[index].flags; flags&leafIsSent != 0 && flags&leafPathIsComplete == 0 {
-			return false
-		}
-	}
-	return true
-}
-
 // buildResult reports whether entry applies to encodedState, which may be nil.
 func (x *Expander) buildResult(entry *Entry, id string, encodedState []byte) bool {
 	if !x.parseLocal(encodedState) && !entry.isStandalone() || !x.buildHeader(entry, id) || !x.findHeldLeaves(entry) {
@@ -82,9 +75,12 @@ func (x *Expander) buildResult(entry *Entry, id string, encodedState []byte) boo
 
 func (x *Expander) parseLocal(encodedState []byte) bool {
 	if encodedState != nil {
-		state, stateError := revtree.ParseState(x.local.Leaves, encodedState)
+		state, stateError := revtree.ParseWindow(x.local.Leaves, encodedState)
 		versionVector, versionVectorError := revtree.DecodeDots(x.localVersionVector, state.VersionVector)
 		if stateError == nil && versionVectorError == nil {
+			if x.OmitsRouting {
+				state.OmitRouting()
+			}
 			x.local, x.localVersionVector = state, versionVector
 			return true
 		}
@@ -125,6 +121,7 @@ func (x *Expander) buildHeader(entry *Entry, id string) bool {
 	}
 	leafCount := len(entry.leaves)
 	x.result.Leaves, x.encodedDots, x.bodies = resize(x.result.Leaves, leafCount), resize(x.encodedDots, leafCount), resize(x.bodies, leafCount)
+	x.paths = resize(x.paths, leafCount)
 	x.checker.start(id, &x.result)
 	return true
 }
@@ -158,9 +155,24 @@ func (x *Expander) buildLeaf(entry *Entry, id string, index int) bool {
 		x.encodedDots[index] = revtree.AppendVersionVector(x.encodedDots[index][:0], x.dots)
 		leaf.Dots = x.encodedDots[index]
 	}
+	heldFingerprint, isFound := x.completePath(l, index)
+	if !isFound {
+		return false
+	}
+	verifyBody := func(body []byte) (isValid bool, work int) {
+		if work = len(body); l.flags&leafIDIsDerived != 0 {
+			id := deriveID(leaf, body)
+			if work *= derivationWorkFactor; id.IsZero() {
+				return false, work
+			}
+			leaf.ID = id
+		}
+		return entry.isStandalone() || computeLeafCheck(x.checker.computeHeaderCheck(leaf)^heldFingerprint, body) == l.check, work
+	}
 	if !l.needsSource() {
 		leaf.Body = l.patch.lastText
-		return entry.isStandalone() || computeLeafCheck(x.checker.computeHeaderCheck(leaf), leaf.Body) == l.check
+		isValid, _ := verifyBody(leaf.Body)
+		return isValid
 	}
 	// The source is most likely the leaf itself, or one that the sender no longer has.
 	for _, isLikely := range [...]bool{true, false} {
@@ -172,7 +184,7 @@ func (x *Expander) buildLeaf(entry *Entry, id string, index int) bool {
 			if l.flags&leafHasFields == 0 {
 				leaf.Fields = source.Fields
 			}
-			body, isFound := l.patch.apply(x.bodies[index], source.Body, x.checker.computeHeaderCheck(leaf), l.check, x.Budget)
+			body, isFound := l.patch.apply(x.bodies[index], source.Body, verifyBody, x.Budget)
 			x.bodies[index], leaf.Body = body, body
 			if isFound {
 				return true
@@ -180,43 +192,4 @@ func (x *Expander) buildLeaf(entry *Entry, id string, index int) bool {
 		}
 	}
 	return false
-}
-
-// hasDetachedPath reports whether entry omits older ids of a new leaf that no local path supplies.
-func (x *Expander) hasDetachedPath(entry *Entry) bool {
-	for index := range entry.leaves {
-		l := &entry.leaves[index]
-		if l.flags&(leafIsSent|leafPathIsComplete) == leafIsSent && !slices.ContainsFunc(x.local.Leaves, func(local revtree.EncodedLeaf) bool {
-			return local.ID == l.encoded.ID || l.encoded.FindForkGeneration(&local) > 0 || local.ListsAncestor(l.encoded.ID)
-		}) {
-			return true
-		}
-	}
-	return false
-}
-
-// mayOmitLocalAncestor reports whether a local leaf may be on an omitted part of the sender's paths.
-func (x *Expander) mayOmitLocalAncestor(entry *Entry) bool {
-	for index := range x.local.Leaves {
-		local := &x.local.Leaves[index]
-		if findLeaf(x.result.Leaves, local.ID) >= 0 || entry.listsAncestor(local.ID) {
-			continue
-		}
-		for leafIndex := range entry.leaves {
-			if l := &entry.leaves[leafIndex]; l.flags&leafIsSent != 0 && findLeaf(x.local.Leaves, l.encoded.ID) < 0 && l.mayOmitAncestor(local.ID) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// listsAncestor reports whether the received path of a leaf includes id.
-func (e *Entry) listsAncestor(id revtree.RevisionID) bool {
-	return slices.ContainsFunc(e.leaves, func(l entryLeaf) bool { return l.encoded.ListsAncestor(id) })
-}
-
-// mayOmitAncestor reports whether id may be on the sender's path of l, but not on the received one.
-func (l *entryLeaf) mayOmitAncestor(id revtree.RevisionID) bool {
-	return l.flags&leafPathIsComplete == 0 && id.Generation()+uint64(l.encoded.AncestorCount) < l.generation
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/test/require"
 )
@@ -23,6 +24,8 @@ type replica struct {
 	writer   revtree.WriterID
 	// sequenceStep stands for the changes of other documents between two commits.
 	sequenceStep uint64
+	// hasForeignIDs gives its edits ids that no receiver can derive, as a stock peer does.
+	hasForeignIDs bool
 }
 
 func newReplica(t testing.TB, writer revtree.WriterID) *replica {
@@ -30,16 +33,16 @@ func newReplica(t testing.TB, writer revtree.WriterID) *replica {
 }
 
 func (r *replica) clone(writer revtree.WriterID) *replica {
-	return &replica{r.t, r.state.Clone(), r.document, writer, r.sequenceStep}
+	return &replica{r.t, r.state.Clone(), r.document, writer, r.sequenceStep, r.hasForeignIDs}
 }
 
 func (r *replica) getOptions() revtree.Options {
-	return revtree.Options{DocumentID: r.document.ID, Writer: r.writer, RevsLimit: 100}
+	return revtree.Options{DocumentID: r.document.ID, Writer: r.writer, RevsLimit: 100, KeepsAbbreviations: true}
 }
 
 func (r *replica) commit() {
 	next := Document{ID: r.document.ID, Sequence: r.document.Sequence + r.sequenceStep, State: revtree.AppendState(nil, r.state)}
-	next.Stamps = new(Stamper).AppendStamps(nil, &r.document, next.State)
+	next.Stamps = (&Stamper{FindsDerivedIDs: true}).AppendStamps(nil, &r.document, next.State)
 	r.document = next
 }
 
@@ -57,6 +60,9 @@ func (r *replica) extend(parent revtree.RevisionID, leaf revtree.Leaf) {
 	r.t.Helper()
 	hash := sha256.Sum256(append(parent.AppendString(nil), leaf.Body...))
 	leaf.ID, leaf.Channels = revtree.NewHashedRevisionID(parent.Generation()+1, [16]byte(hash[:])), []string{"crew"}
+	if !r.hasForeignIDs {
+		leaf.ID = document.ComputeRevisionID(parent, leaf.Deleted, leaf.Body, leaf.Attachments)
+	}
 	require.NoError(r.t, r.state.Edit(parent, leaf, r.getOptions()))
 	r.commit()
 }

@@ -105,21 +105,24 @@ func (d *blockDecoder) readPatch() (p patch) {
 	return p
 }
 
+// A bodyVerifier reports whether body has the expected check, and the work of finding out.
+type bodyVerifier func(body []byte) (isValid bool, work int)
+
 // A patchSearch finds the copies of a patch in a source, and backtracks until the body has the expected check.
 type patchSearch struct {
 	*patch
-	source                     []byte
-	headerCheck, expectedCheck uint64
-	anchorMask                 uint32
-	remainingWork              int
-	body                       []byte
+	source        []byte
+	verifyBody    bodyVerifier
+	anchorMask    uint32
+	remainingWork int
+	body          []byte
 }
 
-// apply returns the body whose computeLeafCheck is expectedCheck, or false. It reuses the capacity of buffer.
+// apply returns the body that verifyBody accepts, or false. It reuses the capacity of buffer.
 // A failure is charged to budget, which may be nil.
-func (p *patch) apply(buffer, source []byte, headerCheck, expectedCheck uint64, budget *Budget) (body []byte, isFound bool) {
+func (p *patch) apply(buffer, source []byte, verifyBody bodyVerifier, budget *Budget) (body []byte, isFound bool) {
 	s := patchSearch{
-		patch: p, source: source, headerCheck: headerCheck, expectedCheck: expectedCheck, body: buffer[:0],
+		patch: p, source: source, verifyBody: verifyBody, body: buffer[:0],
 		anchorMask: uint32(uint64(1)<<(8*p.getAnchorBytes()) - 1), remainingWork: min(len(source), maxWork/workPerSourceByte) * workPerSourceByte,
 	}
 	if budget != nil {
@@ -137,8 +140,9 @@ func (p *patch) apply(buffer, source []byte, headerCheck, expectedCheck uint64, 
 func (s *patchSearch) appendCopies(index, offset, slack int) bool {
 	if index == len(s.copies) {
 		s.body = append(s.body, s.lastText...)
-		s.remainingWork -= len(s.body)
-		return computeLeafCheck(s.headerCheck, s.body) == s.expectedCheck
+		isValid, work := s.verifyBody(s.body)
+		s.remainingWork -= work
+		return isValid
 	}
 	c, minSkip, maxSkip, isPinned := &s.copies[index], 0, slack, true
 	switch {

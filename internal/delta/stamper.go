@@ -13,6 +13,9 @@ const pendingSequence = math.MaxUint64
 
 // A Stamper holds scratch space. The zero value is ready.
 type Stamper struct {
+	// FindsDerivedIDs hashes the body of each new leaf, so that its entries can omit the id.
+	FindsDerivedIDs bool
+
 	previous, next stampedState
 	differ         differ
 }
@@ -55,6 +58,10 @@ func (s *Stamper) stampLeaf(leaf *revtree.EncodedLeaf, stamps *leafStamps) {
 	stamps.fields = selectStamp(hasSameFields, inherited.fields)
 	stamps.header = selectStamp(leaf.ID == source.ID && leaf.Flags == source.Flags && hasSameFields &&
 		bytes.Equal(leaf.Dots, source.Dots) && bytes.Equal(leaf.Body, source.Body), inherited.header)
+	stamps.hasDerivedID = leaf.ID == source.ID && inherited.hasDerivedID
+	if s.FindsDerivedIDs && leaf.ID != source.ID {
+		stamps.hasDerivedID = deriveID(leaf, leaf.Body) == leaf.ID
+	}
 	stamps.runs = spliceRuns(stamps.runs[:0], inherited.runs, s.differ.findMatches(source.Body, leaf.Body), pendingSequence)
 	stamps.marks = stamps.marks[:0]
 	for _, m := range inherited.marks {
@@ -124,12 +131,14 @@ func limitMarks(marks []mark, leaf *revtree.EncodedLeaf) []mark {
 	return slices.Delete(marks, droppedIndex, droppedIndex+1)
 }
 
-// countNewAncestors returns how many ancestors of leaf reach the revision that a receiver at base holds.
-func (l *leafStamps) countNewAncestors(leaf *revtree.EncodedLeaf, base uint64) int {
+// countNewAncestors returns how many ancestors of leaf reach the revision that a receiver at base holds, and whether the last is that revision.
+func (l *leafStamps) countNewAncestors(leaf *revtree.EncodedLeaf, base uint64) (count int, endsAtHeld bool) {
 	for _, m := range slices.Backward(l.marks) {
-		if m.sequence <= base {
-			return int(min(leaf.ID.Generation()-m.generation, uint64(leaf.AncestorCount)))
+		if distance := leaf.ID.Generation() - m.generation; m.sequence <= base && distance <= uint64(leaf.AncestorCount) {
+			return int(distance), true
+		} else if m.sequence <= base {
+			break
 		}
 	}
-	return leaf.AncestorCount
+	return leaf.AncestorCount, false
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/portmere/coppice/internal/revtree"
 )
 
-// A Document is a stored narrow state.
+// A Document is a stored narrow state, or the window of a wide one.
 type Document struct {
 	ID string
 	// Sequence is that of the last change.
@@ -16,6 +16,9 @@ type Document struct {
 	State []byte
 	// Stamps is the output of Stamper.AppendStamps. If it is empty or invalid, everything is stamped with Sequence.
 	Stamps []byte
+	// WindowDigest is that of the wide state if State is its window, and otherwise 0. MinBase is as in Window.
+	WindowDigest revtree.Digest
+	MinBase      uint64
 }
 
 // A stampedState is a parsed Document. A stamp is the sequence at which a part last changed.
@@ -35,6 +38,8 @@ type leafStamps struct {
 	// marks ascend, and the last is the arrival of the leaf.
 	marks []mark
 	runs  []run
+	// hasDerivedID tells that the id is the result of deriveID.
+	hasDerivedID bool
 }
 
 // A mark tells that a receiver which has sequence holds the leaf's ancestor of generation.
@@ -46,7 +51,7 @@ func (l *leafStamps) getArrival() uint64 { return l.marks[len(l.marks)-1].sequen
 
 // parse replaces s with a state whose stamps are unset.
 func (s *stampedState) parse(encodedState []byte) (err error) {
-	if s.EncodedState, err = revtree.ParseState(s.Leaves, encodedState); err != nil {
+	if s.EncodedState, err = revtree.ParseWindow(s.Leaves, encodedState); err != nil {
 		return err
 	}
 	s.versionVector, err = revtree.DecodeDots(s.versionVector, s.VersionVector)
@@ -65,14 +70,15 @@ func (s *stampedState) load(document *Document) error {
 	}
 	for index := range s.leafStamps {
 		l, leaf := &s.leafStamps[index], &s.Leaves[index]
-		*l = leafStamps{sequence, sequence, append(l.marks[:0], mark{sequence, leaf.ID.Generation()}), append(l.runs[:0], run{len(leaf.Body), sequence, 0})}
+		*l = leafStamps{sequence, sequence, append(l.marks[:0], mark{sequence, leaf.ID.Generation()}), append(l.runs[:0], run{len(leaf.Body), sequence, 0}), false}
 	}
 	return nil
 }
 
 // The encoding of stamps, in uvarints. The state gives the number of version vector entries and leaves.
 //
-//	stamps: reference, reference - floor, fields stamp, a stamp per version vector entry, leaves
+//	stamps: reference, reference - floor, fields stamp, a stamp per version vector entry, leaves,
+//	        and a bit for each leaf with a derived id, unless there is none
 //	leaf:   header stamp, fields stamp, mark count, marks, runs up to the length of the body
 //	mark:   stamp, leaf generation - generation
 //	run:    2 × length + 1 if a cut follows, stamp, [cut]
@@ -122,8 +128,12 @@ func (s *stampedState) appendStamps(dst []byte, c stampCodec) []byte {
 	for _, stamp := range s.versionVectorStamps {
 		dst = c.appendStamp(dst, stamp)
 	}
+	var derivedBits uint64
 	for index := range s.leafStamps {
 		l := &s.leafStamps[index]
+		if l.hasDerivedID {
+			derivedBits |= 1 << index
+		}
 		dst = appendCount(c.appendStamp(c.appendStamp(dst, l.header), l.fields), len(l.marks))
 		for _, m := range l.marks {
 			dst = binary.AppendUvarint(c.appendStamp(dst, m.sequence), s.Leaves[index].ID.Generation()-m.generation)
@@ -134,6 +144,9 @@ func (s *stampedState) appendStamps(dst []byte, c stampCodec) []byte {
 				dst = c.appendStamp(dst, r.cut)
 			}
 		}
+	}
+	if derivedBits != 0 {
+		dst = binary.AppendUvarint(dst, derivedBits)
 	}
 	return dst
 }
@@ -171,6 +184,13 @@ func (s *stampedState) readStamps(document *Document) bool {
 		if len(l.marks) == 0 {
 			return false
 		}
+	}
+	var derivedBits uint64
+	if len(r.Data) > 0 {
+		derivedBits = r.ReadUvarint()
+	}
+	for index := range s.leafStamps {
+		s.leafStamps[index].hasDerivedID = derivedBits>>index&1 != 0
 	}
 	return r.IsConsumed()
 }

@@ -71,7 +71,7 @@ type demo struct {
 func Run(ctx context.Context, c *cluster.Cluster, topology cluster.Topology, output io.Writer) (Result, error) {
 	d := &demo{cluster: c, topology: topology, output: output, start: time.Now()}
 	var result Result
-	for _, step := range []func(context.Context, *Result) error{d.startFleet, d.createOrders, d.editOffline, d.reconnect, d.verifyFleet} {
+	for _, step := range []func(context.Context, *Result) error{d.startFleet, d.setPolicy, d.createOrders, d.editOffline, d.reconnect, d.verifyFleet, d.showMerge} {
 		if err := step(ctx, &result); err != nil {
 			return result, err
 		}

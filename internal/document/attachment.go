@@ -29,6 +29,8 @@ type AttachmentInput struct {
 	Data             base64Data `json:"data"`
 	// ContentSHA256 is the member that RenderOptions.IdentifiesStubs adds. It may have any type, like an unknown member.
 	ContentSHA256 any `json:"content_sha256"`
+	// ContentLost is true in a stub for which an export could not read the content. It may have any type too.
+	ContentLost any `json:"content_lost"`
 }
 
 // DecodeStubSHA256 returns the SHA-256 of the content that a stub names. ok is false unless the stub has a valid ContentSHA256.

@@ -119,3 +119,6 @@ func ValidateAttachment(name, contentType string, length int64) error {
 	}
 	return nil
 }
+
+// IsDesignID reports whether id belongs to a design document.
+func IsDesignID(id string) bool { return strings.HasPrefix(id, DesignPrefix) }

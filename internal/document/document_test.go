@@ -37,7 +37,7 @@ func TestParseSplitsSpecialMembers(t *testing.T) {
 		t.Errorf("special members = %s, expected %s", actual, expected)
 	}
 	actual = fmt.Sprint(parsed.Attachments)
-	expected := "[{z application/octet-stream   2 0 0 false false [104 105] <nil>} {a application/octet-stream   0 0 2 true false [] <nil>} {m a/b   5 0 0 false true [] <nil>}]"
+	expected := "[{z application/octet-stream   2 0 0 false false [104 105] <nil> <nil>} {a application/octet-stream   0 0 2 true false [] <nil> <nil>} {m a/b   5 0 0 false true [] <nil> <nil>}]"
 	if actual != expected {
 		t.Errorf("Attachments = %s, expected %s", actual, expected)
 	}

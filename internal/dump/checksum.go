@@ -2,6 +2,8 @@ package dump
 
 import (
 	"bytes"
+	"errors"
+	"maps"
 	"strings"
 
 	"github.com/go-json-experiment/json"
@@ -14,6 +16,11 @@ import (
 // cannot prove its content, since it also covers the parent and stock peers hash differently. So an
 // exported document carries a checksum, in _revs_info, which CouchDB, PouchDB and Coppice ignore in a write.
 const checksumPrefix = "checksum-"
+
+// errHistoryWithoutRouting refuses a line with a checksum and a path, but no routing. Its import would have to guess the
+// current channels of a conflicted document, and whether a device's old revision is superseded.
+var errHistoryWithoutRouting = errors.New("this is an export --history of release 0.3.0 or earlier, which lacks _revisions.routing; " +
+	"open its data directory or backup with this version and export it again, or remove each _revs_info and pass --unedited")
 
 // A Verdict tells whether the content of a record is that of its revision.
 type Verdict int
@@ -44,12 +51,16 @@ func AppendWithChecksum(dst, text []byte) []byte {
 	return append(append(computeChild(parsed.Revision, &parsed).AppendHash(dst), '"'), tail...)
 }
 
+func findChecksum(text []byte) (checksum string, isFound bool) {
+	if !bytes.Contains(text, []byte(`"_revs_info"`)) {
+		return "", false
+	}
+	return strings.CutPrefix(decodeString(decodeMembers(text)["_revs_info"]), checksumPrefix)
+}
+
 // VerifyContent compares record, which has a revision, with its checksum or else with its id.
 func VerifyContent(record Record) Verdict {
-	checksum, hasChecksum := "", false
-	if bytes.Contains(record.Text, []byte(`"_revs_info"`)) {
-		checksum, hasChecksum = strings.CutPrefix(decodeString(decodeMembers(record.Text)["_revs_info"]), checksumPrefix)
-	}
+	checksum, hasChecksum := findChecksum(record.Text)
 	if !hasChecksum && !record.HasHistory && record.Revision.Generation() > 1 {
 		return Unverified
 	}
@@ -83,6 +94,9 @@ func appendAttachments(dst []byte, inputs []document.AttachmentInput) []byte {
 		attachments[input.Name] = map[string]any{"content_type": input.ContentType, "data": []byte(input.Data), "stub": input.Stub || input.Follows}
 		if _, ok := input.DecodeStubSHA256(); ok {
 			attachments[input.Name]["content_sha256"] = input.ContentSHA256
+		}
+		if input.ContentLost == true { // Only the stub describes that content.
+			maps.Copy(attachments[input.Name], map[string]any{"content_lost": true, "digest": input.Digest, "length": input.Length})
 		}
 	}
 	text, _ := json.Marshal(attachments) // cannot fail for validated strings

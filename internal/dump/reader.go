@@ -269,6 +269,10 @@ func (r *reader) visitParsed(e element, parsed *document.Parsed, err error) erro
 		}
 	case document.IsLocalID(parsed.ID) || parsed.ID == "" && !parsed.Revision.IsZero():
 		err = fmt.Errorf("_id is %q, expected the id of a replicated document", parsed.ID)
+	case parsed.Path != nil && parsed.Routing == nil:
+		if _, hasChecksum := findChecksum(e.value); hasChecksum {
+			err = errHistoryWithoutRouting
+		}
 	}
 	if err != nil {
 		return &Error{e.line, err}

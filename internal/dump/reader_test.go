@@ -1,6 +1,7 @@
 package dump
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -198,6 +199,16 @@ func TestResumedBackupAtEveryInterruption(t *testing.T) {
 			if err != nil || actual != "a@1-x b@1-x" && actual != "a@1-x b@1-x b@1-x" {
 				t.Fatalf("interruption after %d bytes: records = %q, %v, expected a and b", length, actual, err)
 			}
+		}
+	}
+}
+
+func TestHistoryExportWithoutRoutingIsRefused(t *testing.T) {
+	const line = `{"_id":"a","_rev":"2-b","_revisions":{"start":2,"ids":["b","a"]%s}}`
+	for routing, expected := range map[string]error{"": errHistoryWithoutRouting, `,"routing":{"history":{}}`: nil} {
+		text := AppendWithChecksum(nil, fmt.Appendf(nil, line, routing))
+		if _, _, err := describeRecords(bytes.NewReader(text)); !errors.Is(err, expected) {
+			t.Errorf("reading %s returned %v, expected %v", text, err, expected)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/revhistory"
 	"github.com/portmere/coppice/internal/revtree"
 )
 
@@ -48,7 +49,8 @@ func hashAttachments(inputs []document.AttachmentInput) []revtree.Attachment {
 // an id may be random, or cover a gzip encoding, a number format or a member order that the export has lost.
 // PouchDB's hash is no proof, because it is the same for characters with the same low byte.
 func (v *revisionVerifier) provesContent(body []byte, isDeleted bool) bool {
-	return document.ComputeRevisionID(v.parent, isDeleted, body, v.sortedAttachments) == v.revision || v.isHashInput(v.encodeCouchDBInput(body, isDeleted))
+	return revhistory.MatchesContentID(v.revision, document.ComputeRevisionID(v.parent, isDeleted, body, v.sortedAttachments)) ||
+		v.isHashInput(v.encodeCouchDBInput(body, isDeleted))
 }
 
 func (v *revisionVerifier) isHashInput(input []byte) bool {

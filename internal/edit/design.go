@@ -2,7 +2,6 @@ package edit
 
 import (
 	"errors"
-	"strings"
 
 	"github.com/go-json-experiment/json"
 
@@ -16,7 +15,7 @@ var ErrValidationFunction = errors.New("JavaScript validation functions (validat
 
 // HasValidationFunction reports whether edit writes a live design document with validate_doc_update.
 func HasValidationFunction(edit *store.Edit) bool {
-	if edit.Deleted || !strings.HasPrefix(edit.ID, document.DesignPrefix) {
+	if edit.Deleted || !document.IsDesignID(edit.ID) {
 		return false
 	}
 	var design struct {

@@ -41,7 +41,7 @@ func (e *exchange) isAdmitted(principal *auth.Principal, verdict *readiness.Verd
 }
 
 func (e *exchange) isCredentialExchange() bool {
-	return e.isCredentialSession() || e.route.Pattern == auth.SignedRevocationsPath
+	return e.isCredentialSession() || e.route.Pattern == auth.StatementsPath
 }
 
 func (e *exchange) isCredentialSession() bool {

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"math"
 	"net/http"
 	"slices"
@@ -39,12 +40,14 @@ func (h *listingHandler) listDesignDocuments() error {
 
 // listDocuments lists the live documents with ids from lowest to highest, narrowed by the request.
 func (h *listingHandler) listDocuments(lowest, highest string) error {
-	l, err := h.parseListing()
+	body, err := h.readBody(MaxQueryRequestBytes)
 	if err != nil {
 		return err
 	}
-	// The offset of a start key would need a scan from the first id.
-	offset := "null"
+	l, err := h.parseListing(body)
+	if err != nil {
+		return err
+	}
 	total := h.handle.Database().Info().DocumentCount
 	if lowest != "" {
 		total = 0
@@ -55,14 +58,7 @@ func (h *listingHandler) listDocuments(lowest, highest string) error {
 			return err
 		}
 	}
-	if l.keys == nil && l.idRange.Start == nil {
-		offset = strconv.FormatUint(min(uint64(l.skip), total), 10)
-	}
-	h.appendText(`{"total_rows":` + strconv.FormatUint(total, 10) + `,"offset":` + offset)
-	if h.getBooleanParameter("update_seq", false) {
-		h.appendText(`,"update_seq":"` + h.formatUpdateSequence() + `"`)
-	}
-	h.appendText(`,"rows":[`)
+	l.appendHeader(total, h.formatUpdateSequence)
 	if l.keys != nil {
 		err = l.appendKeyRows()
 	} else {
@@ -75,13 +71,29 @@ func (h *listingHandler) listDocuments(lowest, highest string) error {
 	return h.sendText(http.StatusOK, "\n]}\n")
 }
 
-func (h *listingHandler) parseListing() (*listing, error) {
+// appendHeader appends everything before the first row.
+func (l *listing) appendHeader(total uint64, formatUpdateSequence func() string) {
+	// The offset of a start key would need a scan from the first id.
+	offset := "null"
+	if l.keys == nil && l.idRange.Start == nil {
+		offset = strconv.FormatUint(min(uint64(l.skip), total), 10)
+	}
+	l.appendText(`{"total_rows":` + strconv.FormatUint(total, 10) + `,"offset":` + offset)
+	if l.getBooleanParameter("update_seq", false) {
+		l.appendText(`,"update_seq":"` + formatUpdateSequence() + `"`)
+	}
+	l.appendText(`,"rows":[`)
+}
+
+func (h *listingHandler) parseListing(data []byte) (*listing, error) {
 	var body struct {
 		Keys       boundedList[jsontext.Value] `json:"keys"`
 		Parameters map[string]jsontext.Value   `json:",embed"`
 	}
-	if err := h.decodeOptionalJSON(&body); err != nil {
-		return nil, err
+	if len(bytes.TrimSpace(data)) > 0 {
+		if err := h.unmarshalRequest(data, &body); err != nil {
+			return nil, err
+		}
 	}
 	if err := h.setBodyParameters(body.Parameters); err != nil {
 		return nil, err
@@ -91,7 +103,7 @@ func (h *listingHandler) parseListing() (*listing, error) {
 		listingHandler: h, keys: body.Keys,
 		skip: h.getIntegerParameter("skip", 0), limit: h.getIntegerParameter("limit", math.MaxInt),
 		includeDocuments: h.getBooleanParameter("include_docs", false),
-		read:             readOptions{conflicts: h.getBooleanParameter("conflicts", false), attachments: h.getBooleanParameter("attachments", false)},
+		read:             readOptions{conflicts: h.getBooleanParameter("conflicts", false), attachments: h.getBooleanParameter("attachments", false), stubsMissingContent: true},
 		idRange: store.IDRange{
 			Start: start, End: end,
 			ExclusiveEnd: !h.getBooleanParameter("inclusive_end", true),
@@ -193,15 +205,26 @@ func listEntryIDs(entries []store.Entry) []string {
 	return ids
 }
 
-func (l *listing) appendKeyRows() error {
+// selectKeys returns the keys of the rows, in order.
+func (l *listing) selectKeys() []jsontext.Value {
 	if l.idRange.Descending {
 		slices.Reverse(l.keys)
 	}
 	keys := l.keys[min(l.skip, len(l.keys)):]
-	keys = keys[:min(l.limit, len(keys))]
+	return keys[:min(l.limit, len(keys))]
+}
+
+// parseKey returns the empty id, which is missing, for a key that is not a string.
+func parseKey(key jsontext.Value) (id string) {
+	_ = json.Unmarshal(key, &id)
+	return id
+}
+
+func (l *listing) appendKeyRows() error {
+	keys := l.selectKeys()
 	ids := make([]string, len(keys))
 	for index, key := range keys {
-		_ = json.Unmarshal(key, &ids[index]) // a key that is not a string leaves the empty id, which is missing
+		ids[index] = parseKey(key)
 	}
 	return l.viewDocuments(ids, func(index int, d *store.Document) error {
 		if d != nil {

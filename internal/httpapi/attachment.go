@@ -69,8 +69,13 @@ func (h *documentReader) getAttachment() error {
 		defer content.Close()
 		reader = content
 	}
+	return h.serveContent(reader)
+}
+
+// serveContent sends the content of an attachment, or its requested ranges.
+func (h *handler) serveContent(reader io.ReadSeeker) error {
 	// An HTML attachment must not run scripts with the credentials of this origin.
-	header.Set("Content-Security-Policy", "sandbox")
+	h.writer.Header().Set("Content-Security-Policy", "sandbox")
 	if !byteRangesPattern.MatchString(h.request.Header.Get("Range")) {
 		h.request.Header.Del("Range") // as in CouchDB
 	}

@@ -42,7 +42,13 @@ func (h *documentWriter) storeAttachments(target *store.Edit, inputs []document.
 
 // addStub adds input to target. The stub of a discard's export becomes an upload, if this server retains its content.
 func (h *documentWriter) addStub(target *store.Edit, input *document.AttachmentInput) error {
-	if sha, ok := input.DecodeStubSHA256(); ok {
+	stub := newStub(input)
+	if sha, ok := input.DecodeStubSHA256(); ok && h.handle != nil {
+		if input.ContentLost == true && h.access.IsFull() {
+			stub.Lost = &revtree.Attachment{
+				Name: input.Name, ContentType: input.ContentType, RevisionPosition: input.RevisionPosition, Length: input.Length, SHA256: sha, MD5: stub.MD5,
+			}
+		}
 		switch content, err := h.handle.OpenRetainedAttachment(target.ID, sha); {
 		case err == nil:
 			defer content.Close()
@@ -53,7 +59,7 @@ func (h *documentWriter) addStub(target *store.Edit, input *document.AttachmentI
 			return err
 		}
 	}
-	target.AttachmentStubs = append(target.AttachmentStubs, newStub(input))
+	target.AttachmentStubs = append(target.AttachmentStubs, stub)
 	return nil
 }
 
@@ -68,6 +74,10 @@ func newStub(input *document.AttachmentInput) store.AttachmentStub {
 }
 
 func (h *documentWriter) storeBlob(input *document.AttachmentInput, content io.Reader) (revtree.Attachment, error) {
+	if h.handle == nil {
+		_, err := io.Copy(io.Discard, content)
+		return revtree.Attachment{Name: input.Name}, err
+	}
 	attachment, release, err := h.newEditor().StoreContent(input, content)
 	if err == nil {
 		h.cleanups = append(h.cleanups, release)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/internal/node"
 )
 
 // listAuthRoutes returns the endpoints of sessions, credentials, signing keys and users.
@@ -26,12 +27,19 @@ func listAuthRoutes() []Route {
 	add(post, "/_session", PermissionPublic, bind((*sessionHandler).postSession))
 	add(remove, "/_session", PermissionPublic, bind((*sessionHandler).deleteSession))
 	add(post, auth.RenewalPath, PermissionAuthenticated, bind((*credentialHandler).renewToken))
-	add(post, auth.AttestationKeyPath, PermissionAuthenticated, bind((*credentialHandler).registerAttestationKey))
-	add(get, auth.SignedRevocationsPath, PermissionAuthenticated, bind((*credentialHandler).getSignedRevocationDigest))
-	add(post, auth.SignedRevocationsPath, PermissionAuthenticated, bind((*credentialHandler).postSignedRevocations))
+	add(post, auth.StatementsPath, PermissionPublic, bind((*credentialHandler).exchangeStatements))
+	add(post, auth.PasswordCheckPath, PermissionAuthenticated, bind((*credentialHandler).checkPassword))
+	add(post, node.DeviceReportsPath, PermissionAuthenticated, bind((*credentialHandler).acceptDeviceReports))
 	add(get, "/_credentials", PermissionAdmin, bind((*credentialHandler).listCredentials))
 	add(post, "/_credentials", PermissionAdmin, bind((*credentialHandler).issueCredentials))
 	add(remove, "/_credentials/{id}", PermissionAdmin, bind((*credentialHandler).revokeCredential))
+	add(get, "/_groups", PermissionAdmin, bind((*credentialHandler).listGroups))
+	add(post, "/_groups/_move", PermissionAdmin, bind((*credentialHandler).moveToGroups))
+	add(put, "/_groups/{id}", PermissionAdmin, bind((*credentialHandler).putGroup))
+	add(remove, "/_groups/{id}", PermissionAdmin, bind((*credentialHandler).removeGroup))
+	add(get, "/_providers", PermissionAdmin, bind((*credentialHandler).listProviders))
+	add(put, "/_providers/{id}", PermissionAdmin, bind((*credentialHandler).putProvider))
+	add(remove, "/_providers/{id}", PermissionAdmin, bind((*credentialHandler).removeProvider))
 	add(get, "/_keys", PermissionAdmin, bind((*credentialHandler).listKeys))
 	add(post, "/_keys", PermissionAdmin, bind((*credentialHandler).rotateKey))
 	add(remove, "/_keys/{id}", PermissionAdmin, bind((*credentialHandler).revokeKey))
@@ -47,24 +55,54 @@ func (e *exchange) authorize(route *Route) error {
 	principal, err := e.authenticateIfCurrent(func() (*auth.Principal, error) { return authenticator.Authenticate(e.request) })
 	if err != nil {
 		// As in CouchDB, a wrong Authorization header is an error even where none is needed.
-		isIgnored := route.Pattern == "/_up" || e.request.Header.Get("Authorization") == "" || !isRejectedCredential(err)
+		isIgnored := route.Pattern == "/_up" || route.Pattern == auth.StatementsPath || e.request.Header.Get("Authorization") == "" || !isRejectedCredential(err)
 		if route.Permission == PermissionPublic && isIgnored {
 			return nil
 		}
 		return e.translateAuthError(err)
+	}
+	if err := e.admitConnection(principal); err != nil {
+		return err
 	}
 	e.principal = principal
 	if !principal.IsReadOnly {
 		authenticator.RestoreCredential(principal)
 	}
 	authenticator.RefreshSession(e.writer, e.request, principal)
+	if principal.Role == auth.RoleMetrics && route.Permission != PermissionPublic {
+		if route.Pattern != "/metrics" && route.Pattern != auth.RenewalPath {
+			return newError(http.StatusForbidden, "forbidden", "You are not allowed to read more than /metrics.")
+		}
+		return nil
+	}
+	if e.isForwardedByHub() && e.isShardRoute() {
+		return nil
+	}
 	if route.Permission == PermissionAdmin && !principal.Admin {
 		return newError(http.StatusForbidden, "forbidden", "You are not a server admin.")
 	}
+	if route.Permission == PermissionAdmin && !authenticator.IsNodeAdmin(principal) {
+		if err := e.server.node.CheckWitnessed(); err != nil {
+			return err
+		}
+	}
 	var hasGrant bool
+	logicalName, _ := e.server.store.ShardLayout().ParseDatabaseName(e.databaseName)
 	// The answer is the same whether or not the database exists.
-	if e.access, hasGrant = principal.Access(e.databaseName); !hasGrant && route.Permission == PermissionDatabase {
+	if e.access, hasGrant = principal.Access(logicalName); !hasGrant && route.Permission == PermissionDatabase {
 		return newError(http.StatusForbidden, "forbidden", "You are not allowed to access this db.")
+	}
+	return nil
+}
+
+func (e *exchange) admitConnection(principal *auth.Principal) error {
+	if e.server.options.AdmitConnection == nil {
+		return nil
+	}
+	if err := e.server.options.AdmitConnection(e.request, principal); err != nil {
+		e.writer.Header().Set("Connection", "close")
+		e.writer.Header().Set("Retry-After", "5")
+		return newError(http.StatusServiceUnavailable, "too_many_connections", "%v", err)
 	}
 	return nil
 }
@@ -81,7 +119,7 @@ func (e *exchange) translateAuthError(err error) error {
 	case errors.Is(err, auth.ErrWrongPassword):
 		return newError(http.StatusUnauthorized, "unauthorized", "Name or password is incorrect.")
 	case errors.Is(err, auth.ErrUnauthorized):
-		return newError(http.StatusUnauthorized, "unauthorized", "%v", err)
+		return &codedError{&apiError{http.StatusUnauthorized, "unauthorized", err.Error()}, auth.GetErrorCode(err)}
 	case errors.Is(err, auth.ErrTooManyAttempts):
 		e.writer.Header().Set("Retry-After", strconv.Itoa(int(auth.FailedLoginInterval/time.Second)))
 		return newError(http.StatusTooManyRequests, "too_many_requests", "%v", err)
@@ -93,7 +131,7 @@ func (e *exchange) translateAuthError(err error) error {
 		return newError(http.StatusConflict, "conflict", "%v", err)
 	case errors.Is(err, auth.ErrNotHub):
 		return newError(http.StatusBadRequest, "not_a_hub", "%v", err)
-	case errors.Is(err, auth.ErrRenewalUnavailable):
+	case errors.Is(err, auth.ErrRenewalUnavailable), errors.Is(err, auth.ErrPasswordCheckUnavailable), errors.Is(err, auth.ErrGrantsChanged):
 		return newError(http.StatusServiceUnavailable, "service_unavailable", "%v", err)
 	}
 	return err

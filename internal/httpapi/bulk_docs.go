@@ -38,7 +38,10 @@ type bulkEntry struct {
 	result           store.WriteResult
 	localVersion     uint64
 	hasDeletedMember bool
+	text             byteRange // in the request body
 }
+
+type byteRange struct{ start, end int64 }
 
 // bulkRequest decodes _bulk_docs one document at a time. Inline attachments go to disk at once, so
 // PouchDB can push a batch of photos that is much larger than the memory that a request may hold.
@@ -52,29 +55,39 @@ type bulkRequest struct {
 	firstParseError      error // fails the request unless new_edits is false, which may follow the documents
 	bodyBytes, itemCount int
 	maxDocumentBytes     int64
+	extractedBytes       int64 // that extractor has left out of entries
 	inputError           error // returned again by every later Read
 }
 
 func (h *documentWriter) postBulkDocuments() error {
-	if err := h.requireJSON(); err != nil {
-		return err
-	}
-	body, err := h.openBody(MaxStreamedRequestBytes)
+	request, err := h.readBulkRequest(io.Discard)
 	if err != nil {
-		return err
-	}
-	request := bulkRequest{writer: h, newEdits: h.getBooleanParameter("new_edits", true)}
-	limit := cmp.Or(h.server.options.maxBulkDocumentBytes, MaxBulkDocumentBytes)
-	request.extractor = newInlineExtractor(h, body)
-	request.input = &limitedReader{source: request.extractor, limit: limit, description: "A document without its long attachments"}
-	request.decoder = jsontext.NewDecoder(&request)
-	if err := request.decode(); err != nil {
 		return err
 	}
 	if err := request.write(); err != nil {
 		return err
 	}
 	return request.sendResults()
+}
+
+// readBulkRequest returns a request that passes every check which would fail it as a whole. It also writes the body to bodyCopy.
+func (h *documentWriter) readBulkRequest(bodyCopy io.Writer) (*bulkRequest, error) {
+	if err := h.requireJSON(); err != nil {
+		return nil, err
+	}
+	body, err := h.openBody(MaxStreamedRequestBytes)
+	if err != nil {
+		return nil, err
+	}
+	request := &bulkRequest{writer: h, newEdits: h.getBooleanParameter("new_edits", true)}
+	limit := cmp.Or(h.server.options.maxBulkDocumentBytes, MaxBulkDocumentBytes)
+	request.extractor = newInlineExtractor(h, io.TeeReader(body, bodyCopy))
+	request.input = &limitedReader{source: request.extractor, limit: limit, description: "A document without its long attachments"}
+	request.decoder = jsontext.NewDecoder(request)
+	if err := request.decode(); err != nil {
+		return nil, err
+	}
+	return request, request.completeEdits()
 }
 
 func describeDecoderError(err error) error {
@@ -176,6 +189,10 @@ func (b *bulkRequest) decodeDocuments() error {
 		if err := b.addDocument(value); err != nil {
 			return err
 		}
+		index := len(b.entries) - 1
+		start := b.decoder.InputOffset() - int64(len(value)) + b.extractedBytes
+		b.extractedBytes += b.extractor.extractedBytes[index]
+		b.entries[index].text = byteRange{start, b.decoder.InputOffset() + b.extractedBytes}
 		b.input.count = int64(len(b.decoder.UnreadBuffer()))
 	}
 	_, err := b.expectToken(']', notAnArray)
@@ -206,7 +223,7 @@ func (b *bulkRequest) addDocument(data jsontext.Value) error {
 		return err
 	}
 	if parsed.ID == "" {
-		parsed.ID = generateUUID()
+		parsed.ID = b.writer.generateID()
 	}
 	entry := &bulkEntry{edit: edit.Convert(&parsed), path: parsed.Path, refusedRevision: refusedRevision, hasDeletedMember: parsed.HasDeletedMember}
 	if parseError != nil {
@@ -265,12 +282,11 @@ func identifyRefusedDocument(data []byte) (id, revision string, isDeleted bool) 
 	return identity.ID, identity.Revision, identity.Deleted == true
 }
 
-func (b *bulkRequest) write() error {
+// completeEdits applies new_edits, which may follow the documents.
+func (b *bulkRequest) completeEdits() error {
 	if b.newEdits && b.firstParseError != nil {
 		return b.firstParseError
 	}
-	edits, written := make([]store.Edit, 0, len(b.entries)), make([]*bulkEntry, 0, len(b.entries))
-	failedWinners := b.listFailedWinners()
 	for _, entry := range b.entries {
 		if entry.local != nil || entry.result.Err != nil {
 			continue
@@ -280,6 +296,17 @@ func (b *bulkRequest) write() error {
 		}
 		if b.newEdits && edit.HasValidationFunction(&entry.edit) {
 			return edit.ErrValidationFunction
+		}
+	}
+	return nil
+}
+
+func (b *bulkRequest) write() error {
+	edits, written := make([]store.Edit, 0, len(b.entries)), make([]*bulkEntry, 0, len(b.entries))
+	failedWinners := b.listFailedWinners()
+	for _, entry := range b.entries {
+		if entry.local != nil || entry.result.Err != nil {
+			continue
 		}
 		entry.edit.LastLeafError = failedWinners.CheckTombstone(&entry.edit)
 		edits, written = append(edits, entry.edit), append(written, entry)
@@ -291,7 +318,8 @@ func (b *bulkRequest) write() error {
 	for index, result := range results {
 		written[index].result = result
 	}
-	b.writeBranches(written)
+	b.retryWithoutHistory(written)
+	b.waitForSecondCopy(written)
 	// Local documents go last: a checkpoint must not be stored before its data.
 	for _, entry := range b.entries {
 		if entry.local != nil {
@@ -313,31 +341,53 @@ func (b *bulkRequest) listFailedWinners() store.FailedWinners {
 	return failed
 }
 
-// writeBranches repeats as new branches the creations that conflict with a document that the writer may no
-// longer read. RxDB sends its offline edit like that, and retries without end after a conflict that it cannot read.
-// It sends _deleted with every document. A creation without that member is no edit, and stays a conflict.
-func (b *bulkRequest) writeBranches(written []*bulkEntry) {
+// retryWithoutHistory passes the refused edits that can be RxDB's to Handle.WriteWithoutHistory. RxDB sends _deleted with every document.
+func (b *bulkRequest) retryWithoutHistory(written []*bulkEntry) {
 	for _, entry := range written {
-		if !entry.hasDeletedMember || !errors.Is(entry.result.Err, store.ErrConflict) && !errors.Is(entry.result.Err, store.ErrForbidden) {
-			continue
+		if refusal := entry.result.Err; entry.hasDeletedMember && (errors.Is(refusal, store.ErrConflict) || errors.Is(refusal, store.ErrForbidden)) {
+			entry.result.Revision, entry.result.Err = b.writer.handle.WriteWithoutHistory(entry.edit, refusal)
 		}
-		if revision, err := b.writer.handle.WriteBranch(entry.edit); !errors.Is(err, store.ErrConflict) {
-			entry.result.Revision, entry.result.Err = revision, err
+	}
+}
+
+// waitForSecondCopy delays the response to a replicator, which would not resend the edits that this node loses with its disk.
+func (b *bulkRequest) waitForSecondCopy(written []*bulkEntry) {
+	var ids []string
+	for _, entry := range written {
+		if entry.result.Err == nil && (!b.newEdits || entry.hasDeletedMember) {
+			ids = append(ids, entry.edit.ID)
 		}
+	}
+	if len(ids) > 0 {
+		b.writer.endScheduling()
+		b.writer.server.node.WaitForSecondCopy(b.writer.request.Context(), b.writer.handle.Database(), ids)
 	}
 }
 
 // sendResults lists every document or, with new_edits=false, only the failures.
 func (b *bulkRequest) sendResults() error {
-	e, rowCount := b.writer, 0
+	e, rowCount, status := b.writer, 0, http.StatusCreated
+	var writtenIDs []string
+	for _, entry := range b.entries {
+		if entry.result.Err == nil && entry.local == nil && e.needsQuorum() {
+			writtenIDs = append(writtenIDs, entry.edit.ID)
+		}
+	}
+	if !e.waitForQuorum(writtenIDs...) {
+		status = http.StatusAccepted
+	}
 	e.appendText("[")
 	for _, entry := range b.entries {
-		if entry.result.Err == nil && !b.newEdits {
+		// The hub that has forwarded a request needs a row for each document, to restore their order.
+		isOmitted := entry.result.Err == nil && !b.newEdits
+		if isOmitted && e.scope == nil {
 			continue
 		}
 		e.appendSeparator(rowCount)
 		rowCount++
 		switch {
+		case isOmitted:
+			e.appendText("null")
 		case entry.result.Err != nil:
 			failure := classifyError(entry.result.Err)
 			if failure.status >= http.StatusInternalServerError {
@@ -361,5 +411,5 @@ func (b *bulkRequest) sendResults() error {
 			e.buffer = appendWriteResult(e.buffer, entry.edit.ID, entry.result.Revision)
 		}
 	}
-	return e.sendText(e.selectWriteStatus(http.StatusCreated), "]\n")
+	return e.sendText(status, "]\n")
 }

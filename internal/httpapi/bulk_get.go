@@ -11,7 +11,20 @@ import (
 type bulkGetEntry struct {
 	ID               string               `json:"id"`
 	Revision         string               `json:"rev"`
-	AttachmentsSince []revtree.RevisionID `json:"atts_since"`
+	AttachmentsSince []revtree.RevisionID `json:"atts_since,omitzero"`
+}
+
+func (e *exchange) readBulkGetEntries() ([]bulkGetEntry, error) {
+	var request struct {
+		Entries *boundedList[bulkGetEntry] `json:"docs"`
+	}
+	if err := e.decodeJSON(&request); err != nil {
+		return nil, err
+	}
+	if request.Entries == nil {
+		return nil, newBadRequestError("Missing JSON list of 'docs'.")
+	}
+	return *request.Entries, nil
 }
 
 // postBulkGet returns exactly one result per entry, in order; replicators depend on both.
@@ -20,16 +33,13 @@ func (h *documentReader) postBulkGet() error {
 	if h.getBooleanParameter("routing", false) {
 		options.routingReader = &h.access
 	}
-	var request struct {
-		Entries *boundedList[bulkGetEntry] `json:"docs"`
-	}
-	if err := h.decodeJSON(&request); err != nil {
+	entries, err := h.readBulkGetEntries()
+	if err != nil {
 		return err
 	}
-	if request.Entries == nil {
-		return newBadRequestError("Missing JSON list of 'docs'.")
+	if options.revisions && latest {
+		h.noteReplicator()
 	}
-	entries := *request.Entries
 	ids := make([]string, len(entries))
 	for index := range entries {
 		ids[index] = entries[index].ID
@@ -38,7 +48,7 @@ func (h *documentReader) postBulkGet() error {
 	encoder := &jsonRevisionsEncoder{documentRenderer: &h.documentRenderer, options: &options}
 	appendLeaf := encoder.appendLeaf
 	h.appendText(`{"results":[`)
-	err := h.viewDocuments(ids, func(index int, d *store.Document) error {
+	err = h.viewDocuments(ids, func(index int, d *store.Document) error {
 		entry := &entries[index]
 		h.appendSeparator(index)
 		h.buffer = append(document.AppendString(append(h.buffer, `{"id":`...), entry.ID), `,"docs":[`...)

@@ -29,14 +29,18 @@ type changesFeed struct {
 
 func (h *changesHandler) getChanges() error {
 	options, err := h.parseChangesOptions()
+	if err == nil {
+		err = h.parseChangesFilter(&options)
+	}
 	if err != nil {
 		return err
 	}
+	h.server.node.RecordFeedRequest(h.handle.Database(), h.principal)
+	feed := &changesFeed{changesHandler: h, options: options, codec: h.newSequenceCodec(), heartbeatTime: time.Now()}
 	// A feed that follows changes lists a missing document when it arrives. Any other claims to be complete.
-	if err := h.handle.CheckListing(); err != nil && (options.mode == feedNormal || options.descending) {
+	if err := h.handle.CheckListing(); err != nil && !feed.isLive() && (h.scope == nil || !h.scope.IsLiveFeed) {
 		return err
 	}
-	feed := &changesFeed{changesHandler: h, options: options, codec: newSequenceCodec(h.handle), heartbeatTime: time.Now()}
 	if feed.position, err = feed.codec.parseToken(options.since); err != nil {
 		return err
 	}
@@ -45,14 +49,8 @@ func (h *changesHandler) getChanges() error {
 	}
 	ctx, cancel := h.bindContext()
 	defer cancel()
-	switch options.mode {
-	case feedEventSource:
-		h.writer.Header().Set("Content-Type", "text/event-stream")
-	case feedNormal, feedLongPoll:
-		h.appendText("{\"results\":[\n")
-	case feedContinuous:
-	}
-	if options.mode == feedNormal || options.descending || h.request.Method == http.MethodHead {
+	feed.appendStart()
+	if !feed.isLive() || h.request.Method == http.MethodHead {
 		err = feed.appendAvailableRows(ctx)
 	} else {
 		err = feed.followChanges(ctx)
@@ -60,8 +58,20 @@ func (h *changesHandler) getChanges() error {
 	if err != nil {
 		return err
 	}
-	feed.appendEnd()
+	feed.appendEnd(feed.estimatePending())
 	return h.finish(http.StatusOK)
+}
+
+func (f *changesFeed) isLive() bool { return f.options.mode != feedNormal && !f.options.descending }
+
+func (f *changesFeed) appendStart() {
+	switch f.options.mode {
+	case feedEventSource:
+		f.writer.Header().Set("Content-Type", "text/event-stream")
+	case feedNormal, feedLongPoll:
+		f.appendText("{\"results\":[\n")
+	case feedContinuous:
+	}
 }
 
 // followChanges appends rows as they become durable. It ends at the limit, at the timeout, when
@@ -98,6 +108,7 @@ func (f *changesFeed) followChanges(ctx context.Context) error {
 }
 
 func (f *changesFeed) waitForChange(ctx context.Context, watcher *store.Watcher, timer *time.Timer) (changed bool, err error) {
+	f.endScheduling()
 	for {
 		if err := f.flushToClient(); err != nil {
 			return false, err
@@ -128,12 +139,17 @@ func (f *changesFeed) appendHeartbeat() {
 	f.heartbeatTime = time.Now()
 }
 
+// getScanHeartbeat returns the interval of heartbeats during a scan, or 0 if there are none.
+func (f *changesFeed) getScanHeartbeat() time.Duration {
+	if f.options.heartbeat == 0 && f.options.mode != feedNormal {
+		return f.options.timeout // as in CouchDB
+	}
+	return f.options.heartbeat
+}
+
 // flushDuringScan sends the rows so far and a heartbeat if one is due, and otherwise only a full buffer.
 func (f *changesFeed) flushDuringScan() error {
-	interval := f.options.heartbeat
-	if interval == 0 && f.options.mode != feedNormal {
-		interval = f.options.timeout // as in CouchDB
-	}
+	interval := f.getScanHeartbeat()
 	if interval == 0 || time.Since(f.heartbeatTime) < interval || f.request.Method == http.MethodHead {
 		return f.flushIfFull()
 	}
@@ -172,7 +188,7 @@ func (f *changesFeed) appendToken(sequence uint64) {
 	f.buffer = append(strconv.AppendUint(f.buffer, sequence, 10), f.suffix...)
 }
 
-func (f *changesFeed) appendEnd() {
+func (f *changesFeed) appendEnd(pendingCount uint64) {
 	switch f.options.mode {
 	case feedEventSource:
 		return
@@ -183,7 +199,7 @@ func (f *changesFeed) appendEnd() {
 	}
 	f.appendText(`"last_seq":"`)
 	f.appendToken(f.position)
-	f.buffer = strconv.AppendUint(append(f.buffer, `","pending":`...), f.estimatePending(), 10)
+	f.buffer = strconv.AppendUint(append(f.buffer, `","pending":`...), pendingCount, 10)
 	f.appendText("}\n")
 }
 

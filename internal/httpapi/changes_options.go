@@ -57,6 +57,7 @@ type changesOptions struct {
 	designOnly  bool
 }
 
+// parseChangesOptions omits the filters.
 func (h *changesHandler) parseChangesOptions() (changesOptions, error) {
 	mode, isKnownMode := feedModes[h.query.Get("feed")]
 	if !isKnownMode {
@@ -71,7 +72,7 @@ func (h *changesHandler) parseChangesOptions() (changesOptions, error) {
 		allLeaves:        h.query.Get("style") == "all_docs",
 		includeDocuments: h.getBooleanParameter("include_docs", false),
 		removals:         h.getBooleanParameter("removals", false),
-		read:             readOptions{conflicts: h.getBooleanParameter("conflicts", false), attachments: h.getBooleanParameter("attachments", false)},
+		read:             readOptions{conflicts: h.getBooleanParameter("conflicts", false), attachments: h.getBooleanParameter("attachments", false), stubsMissingContent: true},
 	}
 	if h.query.Get("heartbeat") == "true" {
 		options.heartbeat = defaultFeedTimeout
@@ -81,7 +82,7 @@ func (h *changesHandler) parseChangesOptions() (changesOptions, error) {
 			options.heartbeat = max(options.heartbeat, minHeartbeat)
 		}
 	}
-	return options, h.parseChangesFilter(&options)
+	return options, nil
 }
 
 // getDurationParameter reads a number of milliseconds.

@@ -5,9 +5,9 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/feedposition"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -22,6 +22,7 @@ const (
 // after filtering, because a short page ends a one-shot replication.
 func (f *changesFeed) appendAvailableRows(ctx context.Context) error {
 	for {
+		translations := f.codec.listTranslations()
 		page, err := f.readPage()
 		if err != nil {
 			return err
@@ -29,7 +30,7 @@ func (f *changesFeed) appendAvailableRows(ctx context.Context) error {
 		if f.suffix == "" || page.HighWatermark != f.highWatermark {
 			f.highWatermark, f.suffix = page.HighWatermark, f.codec.formatSuffix(page.HighWatermark)
 		}
-		consumedCount, err := f.appendEntries(page.Entries)
+		consumedCount, err := f.appendPage(&page, translations)
 		if err != nil {
 			return err
 		}
@@ -53,6 +54,23 @@ func (f *changesFeed) appendAvailableRows(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// appendPage is appendEntries for page. If it ends the feed, the tokens from its last entry on have translations.
+func (f *changesFeed) appendPage(page *store.Page, translations []feedposition.Translation) (consumedCount int, err error) {
+	if len(translations) == 0 || !page.Complete || f.options.descending {
+		return f.appendEntries(page.Entries)
+	}
+	lastIndex := max(0, len(page.Entries)-1)
+	if consumedCount, err = f.appendEntries(page.Entries[:lastIndex]); err != nil || len(page.Entries) > 0 && f.rowCount == f.options.limit {
+		return consumedCount, err
+	}
+	isFiltered := !f.access.ReadAll || f.options.channels != nil || f.options.selector != nil
+	// The documents of the rows may be newer than the page.
+	f.codec.Translate(translations, f.handle.Database().DurableSequence(), isFiltered)
+	f.suffix = f.codec.formatSuffix(f.highWatermark)
+	lastCount, err := f.appendEntries(page.Entries[lastIndex:])
+	return consumedCount + lastCount, err
 }
 
 func (f *changesFeed) readPage() (store.Page, error) {
@@ -103,7 +121,7 @@ func (f *changesFeed) lookUpDocumentIDs() (store.Page, error) {
 
 func (f *changesFeed) isSelected(entry *store.Entry) bool {
 	return (f.options.documentIDs == nil || f.options.documentIDs[entry.ID]) &&
-		(!f.options.designOnly || strings.HasPrefix(entry.ID, document.DesignPrefix))
+		(!f.options.designOnly || document.IsDesignID(entry.ID))
 }
 
 func (f *changesFeed) needsDocument(entry *store.Entry) bool {

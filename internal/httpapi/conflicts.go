@@ -19,12 +19,18 @@ const (
 	maxConflictPageLength     = 10_000
 )
 
-// listConflicts sends {"rows":[{"id","rev","conflicts","delete_conflict"}],"next"}; next is the following page's `after`, or null.
-func (h *listingHandler) listConflicts() error {
-	limit := h.getIntegerParameter("limit", defaultConflictPageLength)
+// getPageLength returns the limit of _conflicts and _history.
+func (q *queryParameters) getPageLength() int {
+	limit := q.getIntegerParameter("limit", defaultConflictPageLength)
 	if limit == 0 || limit > maxConflictPageLength {
-		h.rejectParameter("limit", "1 to "+strconv.Itoa(maxConflictPageLength))
+		q.rejectParameter("limit", "1 to "+strconv.Itoa(maxConflictPageLength))
 	}
+	return limit
+}
+
+// listConflicts sends {"rows":[{"id","rev","conflicts","delete_conflict","channel_conflict"}],"next"}; next is the following page's `after`, or null.
+func (h *listingHandler) listConflicts() error {
+	limit := h.getPageLength()
 	includeDocuments := h.getBooleanParameter("include_docs", false)
 	if h.queryError != nil {
 		return h.queryError
@@ -45,8 +51,12 @@ func (h *listingHandler) listConflicts() error {
 		h.buffer = document.AppendString(append(h.buffer, "\n{\"id\":"...), d.ID)
 		h.buffer = document.AppendRevision(append(h.buffer, `,"rev":`...), winner.ID)
 		h.buffer = document.AppendRevisions(append(h.buffer, `,"conflicts":`...), listOtherLeaves(d.State, winner.ID, false))
-		if d.State.HasDeleteConflict() {
+		conflicts := d.State.Conflicts()
+		if conflicts.HasDeleteConflict {
 			h.appendText(`,"delete_conflict":true`)
+		}
+		if conflicts.HasChannelConflict {
+			h.appendText(`,"channel_conflict":true`)
 		}
 		if includeDocuments {
 			h.appendText(`,"doc":`)

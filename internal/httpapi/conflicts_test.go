@@ -85,9 +85,29 @@ func TestFormerHolderWritesDoNotReturnADocument(t *testing.T) {
 	former, current := s.withChannels("former", "x"), s.withChannels("current", "y")
 	s.putPath("a", `"channels":["x"],`, "r")
 	s.putPath("a", `"channels":["y"],`, "m", "r")
-	for _, path := range [][]string{{"s3", "s2", "s1", "r"}, {"other-root"}, {"n", "m", "r"}} {
+	for _, path := range [][]string{{"s3", "s2", "s1", "r"}, {"other-root"}} {
 		former.putPath("a", `"channels":["x"],`, path...)
 		former.expect(404, "GET", "/db/a", "")
 		current.get("/db/_tree/a").check("channels", `["y"]`).check("winner", "4-s3")
 	}
+	// A child of the move would replace the current holder's leaf.
+	former.expect(403, "PUT", "/db/a?new_edits=false", `{"channels":["x"],"_revisions":{"start":3,"ids":["n","m","r"]}}`)
+	former.expect(404, "GET", "/db/a", "")
+	current.get("/db/_tree/a").check("channels", `["y"]`).check("leaves.*.rev", "4-s3 2-m 1-other-root")
+}
+
+func TestLeafOutsideTheCurrentChannelsIsAChannelConflict(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t)
+	former, current := s.withChannels("former", "x"), s.withChannels("current", "y")
+	s.putPath("a", `"channels":["x"],`, "r")
+	s.putPath("a", `"channels":["y"],`, "m", "r")
+	former.putPath("a", `"channels":["x","z"],`, "s", "r")
+	current.get("/db/_conflicts").check("rows.0.conflicts", `["2-m"]`).check("rows.0.channel_conflict", "-")
+	current.expect(200, "DELETE", "/db/a?rev=2-m", "")
+	current.get("/db/_conflicts").check("rows.0.conflicts", "[]").check("rows.0.channel_conflict", "true").check("rows.0.delete_conflict", "-")
+	s.get("/db/_tree/a").check("channel_conflict", "true").check("channels", `["y"]`).check("channel_history", `["x","y"]`)
+	current.expect(201, "POST", "/db/_resolve/a", `{"leaves":["2-s"],"doc":{"channels":["y"]}}`)
+	s.get("/db").check("conflict_count", "0")
+	former.expect(404, "GET", "/db/a", "")
 }

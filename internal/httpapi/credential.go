@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"net/http"
 	"strings"
 	"time"
@@ -39,9 +40,6 @@ func (h *credentialHandler) issueCredentials() error {
 	if err := h.decodeJSON(&request); err != nil {
 		return err
 	}
-	if err := h.server.node.CheckSigningKey(); err != nil {
-		return err
-	}
 	issued, err := h.server.options.Authenticator.Issue(auth.IssueRequest{
 		Credentials: request.Credentials, Lifetime: time.Duration(request.LifetimeSeconds) * time.Second, Replace: request.Replace,
 	})
@@ -65,19 +63,13 @@ func (h *credentialHandler) renewToken() error {
 	return h.sendJSON(http.StatusOK, renewed)
 }
 
-func (h *credentialHandler) registerAttestationKey() error {
-	var request auth.AttestationKeyRequest
-	if err := h.decodeJSON(&request); err != nil {
-		return err
-	}
-	return h.confirmAuthChange(h.server.options.Authenticator.RegisterAttestationKey(h.principal, request.PublicKey, func(token string) error {
-		return h.server.node.ForwardKeyRegistration(h.request.Context(), token, request.PublicKey)
-	}))
-}
-
 func (h *credentialHandler) listKeys() error {
 	keys, err := h.server.options.Authenticator.ListKeys()
-	return h.sendMember(http.StatusOK, "keys", keys, err)
+	identities, identitiesError := h.server.options.Authenticator.ListIdentities()
+	if err := cmp.Or(err, identitiesError); err != nil {
+		return err
+	}
+	return h.sendJSON(http.StatusOK, map[string]any{"keys": keys, "identities": identities})
 }
 
 func (h *credentialHandler) rotateKey() error {

@@ -16,32 +16,45 @@ type databaseHandler struct{ handler }
 // formatIncarnationID supplies instance_start_time. CouchDB's replicator compares it before each
 // checkpoint to detect lost writes, and fails if it has changed, so a restart must not change it.
 func (e *exchange) formatIncarnationID() string {
+	if e.scope != nil && e.scope.IncarnationID != "" {
+		return e.scope.IncarnationID
+	}
 	return strconv.FormatUint(e.handle.Database().IncarnationID(), 10)
 }
 
-func (e *exchange) formatUpdateSequence() string {
-	sequence := e.handle.Database().DurableSequence()
-	return newSequenceCodec(e.handle).formatToken(sequence, sequence)
+// databaseInfo is the body of GET /{db}.
+type databaseInfo struct {
+	// Cluster is set in a sharded database.
+	Cluster struct {
+		ShardCount int `json:"q"`
+	} `json:"cluster,omitzero"`
+	CompactError  string   `json:"compact_error,omitempty"`
+	IsCompacting  bool     `json:"compact_running"`
+	ConflictCount uint64   `json:"conflict_count"`
+	Name          string   `json:"db_name"`
+	DocumentCount uint64   `json:"doc_count"`
+	DeletedCount  uint64   `json:"doc_del_count"`
+	IncarnationID string   `json:"instance_start_time"`
+	Properties    struct{} `json:"props"`
+	PurgeSequence string   `json:"purge_seq"`
+	Sizes         struct {
+		File uint64 `json:"file"`
+	} `json:"sizes"`
+	UpdateSequence string   `json:"update_seq"`
+	Warnings       []string `json:"warnings"`
 }
 
 func (h *databaseHandler) getDatabase() error {
 	info := h.handle.Database().Info()
-	response := map[string]any{
-		"db_name":             h.databaseName,
-		"doc_count":           info.DocumentCount,
-		"doc_del_count":       info.DeletedCount,
-		"conflict_count":      info.ConflictCount,
-		"update_seq":          h.formatUpdateSequence(),
-		"purge_seq":           "0",
-		"compact_running":     h.server.isCompacting(h.handle.Database()),
-		"instance_start_time": h.formatIncarnationID(),
-		"sizes":               map[string]uint64{"file": h.handle.EstimateDiskBytes()},
-		"warnings":            h.listWarnings(),
-		"props":               struct{}{},
+	response := databaseInfo{
+		Name: h.databaseName, DocumentCount: info.DocumentCount, DeletedCount: info.DeletedCount, ConflictCount: info.ConflictCount,
+		UpdateSequence: h.formatUpdateSequence(), PurgeSequence: "0", IsCompacting: h.server.isCompacting(h.handle.Database()),
+		IncarnationID: h.formatIncarnationID(), Warnings: h.listWarnings(),
 	}
+	response.Sizes.File = h.handle.EstimateDiskBytes()
 	// The error is stored before the compaction ends, and so is read after compact_running.
-	if message, hasFailed := h.server.compactionErrors.Load(h.databaseName); hasFailed && h.access.IsFull() {
-		response["compact_error"] = message
+	if message, hasFailed := h.server.compactionErrors.Load(h.handle.Database().Name()); hasFailed && h.access.IsFull() {
+		response.CompactError, _ = message.(string)
 	}
 	return h.sendJSON(http.StatusOK, response)
 }
@@ -51,7 +64,7 @@ func (h *databaseHandler) listWarnings() []string {
 	if !h.access.ReadAll {
 		return nil
 	}
-	return h.server.node.ListWarnings(h.databaseName)
+	return h.server.node.ListWarnings(h.handle.Database().Name())
 }
 
 func (h *databaseHandler) createDatabase() error {
@@ -158,5 +171,9 @@ func (h *databaseHandler) ensureFullCommit() error {
 	if err := h.handle.Database().WaitUntilDurable(); err != nil {
 		return err
 	}
-	return h.sendText(http.StatusCreated, `{"ok":true,"instance_start_time":"`+h.formatIncarnationID()+"\"}\n")
+	return h.sendCommitResult(h.formatIncarnationID())
+}
+
+func (e *exchange) sendCommitResult(incarnationID string) error {
+	return e.sendText(http.StatusCreated, `{"ok":true,"instance_start_time":"`+incarnationID+"\"}\n")
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/portmere/coppice/internal/auth"
 )
 
-var fleetCredentialPaths = []string{auth.RenewalPath, auth.AttestationKeyPath, auth.SignedRevocationsPath}
+var fleetCredentialPaths = []string{auth.RenewalPath, auth.StatementsPath, auth.PasswordCheckPath}
 
 // checkDetached keeps a detached copy at a server's address from acting as that server. It precedes
 // authentication and has its own error name, because a server whose credential is rejected refuses all clients.

@@ -148,6 +148,12 @@ func appendMissingRevision(dst []byte, revision revtree.RevisionID) []byte {
 	return append(document.AppendRevision(append(dst, `{"missing":`...), revision), '}')
 }
 
+// noteReplicator records a stock replicator, which may store its checkpoint elsewhere or nowhere.
+// Tablets get whole ancestor ids from then on, because it links revisions by no others.
+func (h *documentReader) noteReplicator() {
+	_ = h.handle.Database().NotePeerNeedsWholeIDs() // A read must survive a full disk, and the next one repeats this.
+}
+
 func (h *documentReader) getOpenRevisions(options readOptions, latest bool) error {
 	all := h.query.Get("open_revs") == "all"
 	var requested []revtree.RevisionID
@@ -156,6 +162,9 @@ func (h *documentReader) getOpenRevisions(options readOptions, latest bool) erro
 		if h.queryError != nil {
 			return h.queryError
 		}
+	}
+	if options.revisions && latest {
+		h.noteReplicator()
 	}
 	// As in CouchDB. Listing every other leaf in each leaf would also be quadratic.
 	options.conflicts, options.deletedConflicts = false, false

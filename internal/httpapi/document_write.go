@@ -13,7 +13,7 @@ import (
 	"github.com/portmere/coppice/internal/store"
 )
 
-// documentWriter serves edits of documents and attachments.
+// documentWriter serves edits of documents and attachments. Without a handle, it can only validate a _bulk_docs request.
 type documentWriter struct{ handler }
 
 // generateUUID returns 128 random bits in hexadecimal.
@@ -21,6 +21,15 @@ func generateUUID() string {
 	var random [16]byte
 	_, _ = rand.Read(random[:]) // never fails
 	return hex.EncodeToString(random[:])
+}
+
+// generateID returns a random id, of the shard that serves the request if there is one.
+func (h *documentWriter) generateID() string {
+	for {
+		if id := generateUUID(); h.handle == nil || h.handle.Shard().Contains(id) {
+			return id
+		}
+	}
 }
 
 func (h *documentWriter) newEditor() edit.Editor {
@@ -52,8 +61,7 @@ func (h *documentWriter) sendRevision(status int, id string, revision revtree.Re
 	if err != nil {
 		return err
 	}
-	status = h.selectWriteStatus(status)
-	if h.query.Get("batch") == "ok" {
+	if h.query.Get("batch") == "ok" || !h.waitForQuorum(id) {
 		status = http.StatusAccepted
 	}
 	h.setRevisionTag(revision)
@@ -112,7 +120,7 @@ func (h *documentWriter) postDocument() error {
 		return h.commitLocalDocument(&parsed, http.StatusCreated)
 	}
 	if parsed.ID == "" {
-		parsed.ID = generateUUID()
+		parsed.ID = h.generateID()
 	}
 	return h.writeDocument(&parsed, nil)
 }

@@ -12,8 +12,10 @@ import (
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/node/adhoc"
 	"github.com/portmere/coppice/internal/query"
+	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/selector"
+	"github.com/portmere/coppice/internal/shardrouter"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -25,7 +27,18 @@ type apiError struct {
 
 func (e *apiError) Error() string { return e.kind + ": " + e.reason }
 
-const kindInternalError = "internal_server_error"
+// A codedError is an apiError whose response has remote.ErrorCodeHeader.
+type codedError struct {
+	*apiError
+	code remote.ErrorCode
+}
+
+func (e *codedError) Unwrap() error { return e.apiError }
+
+const (
+	kindInternalError = "internal_server_error"
+	kindWrongShard    = "wrong_shard"
+)
 
 var (
 	errMissing = &apiError{http.StatusNotFound, "not_found", "missing"}
@@ -65,6 +78,9 @@ var errorResponses = []struct {
 	{store.ErrNotDownloaded, apiError{http.StatusServiceUnavailable, "not_downloaded", "The attachment is not downloaded, and no upstream has supplied it."}},
 	{blob.ErrUnavailable, apiError{http.StatusServiceUnavailable, "object_store_unavailable", ""}},
 	{blob.ErrHoldNotFound, apiError{http.StatusNotFound, "not_found", ""}},
+	{store.ErrWrongShard, apiError{http.StatusMisdirectedRequest, kindWrongShard, ""}},
+	// The cause names the address of a hub.
+	{shardrouter.ErrShardUnavailable, apiError{http.StatusServiceUnavailable, "shard_unavailable", "A shard of the database is unavailable in this region."}},
 	{store.ErrNotFound, *errMissing},
 	{store.ErrUnseenDeletion, apiError{http.StatusConflict, "conflict", ""}},
 	{store.ErrConflict, apiError{http.StatusConflict, "conflict", "Document update conflict."}},
@@ -137,6 +153,11 @@ func (e *exchange) sendError(err error) {
 	}
 	header := e.writer.Header()
 	header.Del("Etag")
+	if coded, isCoded := errors.AsType[*codedError](err); isCoded {
+		header.Set(remote.ErrorCodeHeader, string(coded.code))
+	} else if errors.Is(err, store.ErrContentMissing) {
+		header.Set(remote.ErrorCodeHeader, string(remote.CodeContentMissing))
+	}
 	header["Content-Type"] = jsonContentType
 	if failure.status == http.StatusServiceUnavailable {
 		header.Set("Retry-After", "1")

@@ -1,11 +1,13 @@
 package httpapi
 
 import (
+	"cmp"
 	"net/http"
 	"strings"
 	"time"
 
 	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/internal/shardrouter"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -21,6 +23,12 @@ type exchange struct {
 	principal *auth.Principal // nil on a public route without valid credentials
 	access    store.Access    // the grants of principal in the database named by {db}
 	handle    *store.Handle   // nil if the route's requirement is requireNothing
+
+	// storedName is the shard that serves a request for a sharded database, or "".
+	storedName string
+	// scope is set in a request that a hub has forwarded to a replica. isInProcess tells that this hub has, for principal.
+	scope       *shardrouter.Scope
+	isInProcess bool
 
 	cleanups []func() // run after the response, such as the release of blob pins
 }
@@ -61,16 +69,27 @@ func (e *exchange) dispatch() error {
 	if err := e.checkDetached(); err != nil {
 		return err
 	}
-	if err := e.authorize(e.route); err != nil {
-		return err
+	if !e.isInProcess {
+		if err := e.authorize(e.route); err != nil {
+			return err
+		}
+	}
+	if e.server.shards != nil {
+		if isAnswered, err := e.routeToShards(); isAnswered {
+			return err
+		}
 	}
 	if err := e.parseInput(); err != nil {
 		return err
 	}
-	if e.route.requirement != requireNothing && strings.HasPrefix(e.route.Pattern, "/{db}") {
+	if e.route.requirement != requireNothing && strings.HasPrefix(e.route.Pattern, "/{db}") && (e.storedName != "" || !e.server.node.IsRouted(e.databaseName)) {
 		if err := e.openDatabase(); err != nil {
 			return err
 		}
+	}
+	defer e.endScheduling()
+	if err := e.startScheduling(); err != nil {
+		return err
 	}
 	return e.route.serve(e)
 }
@@ -80,7 +99,7 @@ func (e *exchange) openDatabase() error {
 	if store.IsSystemDatabase(e.databaseName) && !e.isSyncSession() {
 		return store.ErrDatabaseNotFound
 	}
-	database, err := e.server.store.Database(e.databaseName)
+	database, err := e.server.store.Database(cmp.Or(e.storedName, e.databaseName))
 	if err != nil {
 		return err
 	}

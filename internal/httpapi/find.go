@@ -38,6 +38,9 @@ func (h *queryHandler) readFindRequest() (*query.Request, error) {
 	if err != nil {
 		return nil, err
 	}
+	if h.scope != nil {
+		return unwrapShardQuery(body)
+	}
 	return query.ParseRequest(body)
 }
 
@@ -59,7 +62,11 @@ func (h *queryHandler) findDocuments() error {
 		rows, err := results.ReadPage(ctx)
 		for ; err == nil && len(rows) > 0; rows = rows[1:] {
 			h.appendSeparator(rowCount)
-			h.buffer = request.Projection.Append(append(h.buffer, '\n'), rows[0].JSON)
+			if h.scope != nil {
+				h.buffer = appendShardRow(h.buffer, request, &rows[0])
+			} else {
+				h.buffer = request.Projection.Append(append(h.buffer, '\n'), rows[0].JSON)
+			}
 			rowCount++
 			err = h.flushIfFull()
 		}
@@ -67,16 +74,28 @@ func (h *queryHandler) findDocuments() error {
 			return err
 		}
 	}
-	h.buffer = document.AppendString(append(h.buffer, "\n],\n\"bookmark\":"...), results.GetBookmark())
-	if results.Plan.Warning != "" {
-		h.buffer = document.AppendString(append(h.buffer, `,"warning":`...), results.Plan.Warning)
+	return h.sendSummary(request, &findSummary{start, results.GetBookmark(), results.Plan.Warning, rowCount, results.CountDocuments()})
+}
+
+// findSummary is what follows the rows of _find.
+type findSummary struct {
+	start             time.Time
+	bookmark, warning string
+	rowCount          int
+	documentCount     int64
+}
+
+func (h *queryHandler) sendSummary(request *query.Request, summary *findSummary) error {
+	h.buffer = document.AppendString(append(h.buffer, "\n],\n\"bookmark\":"...), summary.bookmark)
+	if summary.warning != "" {
+		h.buffer = document.AppendString(append(h.buffer, `,"warning":`...), summary.warning)
 	}
 	if request.IncludesStatistics {
 		// The number of index entries would tell of documents that the caller cannot read.
 		h.appendText(`,"execution_stats":`)
 		if err := h.appendJSON(map[string]any{
-			"total_keys_examined": results.CountDocuments(), "total_docs_examined": results.CountDocuments(), "total_quorum_docs_examined": 0,
-			"results_returned": rowCount, "execution_time_ms": float64(time.Since(start).Microseconds()) / 1000,
+			"total_keys_examined": summary.documentCount, "total_docs_examined": summary.documentCount, "total_quorum_docs_examined": 0,
+			"results_returned": summary.rowCount, "execution_time_ms": float64(time.Since(summary.start).Microseconds()) / 1000,
 		}); err != nil {
 			return err
 		}
@@ -122,6 +141,10 @@ func (h *queryHandler) explainQuery() error {
 			return err
 		}
 	}
+	return h.sendExplanation(request, plan, isBuilt)
+}
+
+func (h *queryHandler) sendExplanation(request *query.Request, plan *query.Plan, isBuilt bool) error {
 	var fields any = "all_fields"
 	if request.Projection != nil {
 		fields = request.Projection.Fields

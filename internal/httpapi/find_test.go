@@ -115,3 +115,18 @@ func TestQueryErrorsNameTheirCause(t *testing.T) {
 		s.expect(http.StatusBadRequest, http.MethodPost, "/db/"+testCase.path, testCase.body).check("error", testCase.expected)
 	}
 }
+
+func TestSortIsRefusedOnlyForValuesThatDifferBeyondTheKeyLimit(t *testing.T) {
+	const sorted = `{"selector":{"status":"open"},"sort":["status","due"],"fields":["_id"],"limit":%d}`
+	s, prefix := startQueryServer(t), strings.Repeat("x", 600_000)
+	for id, due := range map[string]string{"e": prefix + "b", "f": prefix + "b", "g": "w" + prefix} {
+		s.put("/db/"+id, fmt.Sprintf(`{"status":"open","due":%q}`, due))
+	}
+	expectEqual(t, "ids", s.find(fmt.Sprintf(sorted, 9)).query("docs.*._id"), "b a g e f")
+	s.put("/db/h", fmt.Sprintf(`{"status":"open","due":%q}`, prefix+"a"))
+	response := s.expect(http.StatusBadRequest, http.MethodPost, "/db/_find", fmt.Sprintf(sorted, 4))
+	if !strings.Contains(response.query("reason"), `cannot sort by "due"`) {
+		t.Errorf("response = %.200s, expected the name of the field", response.body)
+	}
+	s.find(`{"selector":{"status":"open","due":{"$gt":0}},"fields":["_id"]}`)
+}

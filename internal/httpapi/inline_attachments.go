@@ -44,6 +44,8 @@ type inlineExtractor struct {
 	writer   *documentWriter
 	source   *bufio.Reader
 	streamed map[inlineKey]streamedContent
+	// extractedBytes has the length of the text that was left out of each document, by its index.
+	extractedBytes map[int]int64
 
 	depth, documentIndex int
 	// names holds the quoted name of the current member at each depth, and text the start of the last string.
@@ -55,7 +57,7 @@ type inlineExtractor struct {
 }
 
 func newInlineExtractor(writer *documentWriter, body io.Reader) *inlineExtractor {
-	return &inlineExtractor{writer: writer, source: bufio.NewReaderSize(body, bulkReadBytes), streamed: map[inlineKey]streamedContent{}, documentIndex: -1}
+	return &inlineExtractor{writer: writer, source: bufio.NewReaderSize(body, bulkReadBytes), streamed: map[inlineKey]streamedContent{}, extractedBytes: map[int]int64{}, documentIndex: -1}
 }
 
 func (x *inlineExtractor) Read(buffer []byte) (int, error) {
@@ -119,8 +121,9 @@ func (x *inlineExtractor) extractData() error {
 	if err != nil || nameError != nil || bytes.IndexByte(start, '"') >= 0 {
 		return nil //nolint:nilerr // The decoder reads the string, and reports what is wrong.
 	}
+	text := &stringReader{source: x.source}
 	content := &limitedReader{
-		source: base64.NewDecoder(base64.StdEncoding, &stringReader{x.source}),
+		source: base64.NewDecoder(base64.StdEncoding, text),
 		limit:  document.MaxAttachmentBytes, description: "The data of attachment " + strconv.Quote(string(name)),
 	}
 	attachment, storeError := x.writer.storeBlob(&document.AttachmentInput{Name: string(name)}, content)
@@ -129,6 +132,7 @@ func (x *inlineExtractor) extractData() error {
 	} else {
 		err = storeError
 	}
+	x.extractedBytes[x.documentIndex] += text.consumedBytes
 	x.streamed[inlineKey{x.documentIndex, string(name)}] = streamedContent{attachment, storeError}
 	return err
 }
@@ -151,7 +155,10 @@ func (x *inlineExtractor) takeStreamed(documentIndex int, target *store.Edit, in
 }
 
 // A stringReader reads a JSON string of base64 up to its closing quote, unescaped and without white space.
-type stringReader struct{ source *bufio.Reader }
+type stringReader struct {
+	source        *bufio.Reader
+	consumedBytes int64
+}
 
 func (r *stringReader) Read(buffer []byte) (count int, err error) {
 	for count == 0 && len(buffer) > 0 {
@@ -165,6 +172,7 @@ func (r *stringReader) Read(buffer []byte) (count int, err error) {
 			count++
 		}
 		if count > 0 {
+			r.consumedBytes += int64(count)
 			return r.source.Read(buffer[:count])
 		} else if chunk[0] == '"' {
 			return 0, io.EOF
@@ -189,5 +197,6 @@ func (r *stringReader) readEscape() ([]byte, error) {
 	}
 	text, err := jsontext.AppendUnquote(nil, `"`+string(next[:length])+`"`)
 	_, _ = r.source.Discard(length)
+	r.consumedBytes += int64(length)
 	return text, err
 }

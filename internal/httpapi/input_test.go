@@ -45,7 +45,7 @@ func TestEveryOwnRouteRefusesUnknownInputByName(t *testing.T) {
 			continue
 		}
 		s.expect(400, route.Method, path+"?colour=red", "").checkReason("`colour`")
-		if key != "PUT /_online" && key != "PUT /_attachments_paused" && key != "PUT /{db}/_retained" { // their body is no JSON object
+		if key != "PUT /_online" && key != "PUT /_attachments_paused" && key != "PUT /{db}/_retained" && key != "PUT /_shards/retention" { // their body is no JSON object
 			s.expect(400, route.Method, path, `{"colour":"red"}`).checkReason("colour")
 		}
 	}

@@ -2,13 +2,14 @@ package httpapi
 
 import (
 	"net/http"
+	"slices"
 
 	"github.com/portmere/coppice/internal/node"
 )
 
 func (h *syncHandler) getLink() error {
 	for _, link := range h.server.node.Links() {
-		if link.Database == h.databaseName {
+		if slices.Contains(h.server.node.ListStoredNames(h.databaseName), link.Database) {
 			return h.sendJSON(http.StatusOK, link.Redact())
 		}
 	}
@@ -38,8 +39,10 @@ func (h *syncHandler) deleteLink() error {
 }
 
 func (h *syncHandler) overrideRecovery() error {
-	if err := h.server.node.OverrideRecovery(h.databaseName); err != nil {
-		return err
+	for _, name := range h.server.node.ListStoredNames(h.databaseName) {
+		if err := h.server.node.OverrideRecovery(name); err != nil {
+			return err
+		}
 	}
 	return h.sendOK(http.StatusOK)
 }

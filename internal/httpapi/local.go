@@ -42,6 +42,9 @@ func isCheckpoint(name string, body []byte) bool {
 func (e *exchange) readLocalDocument() (body []byte, version uint64, err error) {
 	body, version, err = e.handle.GetLocal(e.documentID)
 	body, hasIncarnationID := bytes.CutPrefix(body, []byte(e.formatIncarnationID()))
+	if !hasIncarnationID {
+		body, hasIncarnationID = bytes.CutPrefix(body, []byte(anyIncarnation))
+	}
 	// Earlier versions stored some checkpoints without an incarnation id.
 	if err == nil && (!bytes.HasPrefix(body, []byte("{")) || !hasIncarnationID && isCheckpoint(e.documentID, body)) {
 		err = errMissing
@@ -155,7 +158,10 @@ func (h *documentWriter) writeLocalDocument(parsed *document.Parsed) (uint64, er
 		return 0, nil
 	}
 	body := parsed.Body
-	if isCheckpoint(name, body) {
+	if h.isShardedPullCheckpoint(name, body) {
+		h.copyCheckpoint(parsed)
+		body = append([]byte(anyIncarnation), body...)
+	} else if isCheckpoint(name, body) {
 		if err := h.checkPushStart(name, body); err != nil {
 			return 0, err
 		}

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"net/http"
 	"strconv"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/node/devices"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -159,6 +161,7 @@ func (c nodeCollector) collectDatabase(sink metricSink, name string) {
 	sink.addGauge("documents", "Live documents.", float64(info.DocumentCount))
 	sink.addGauge("deleted_documents", "Deleted documents.", float64(info.DeletedCount))
 	sink.addGauge("conflicts", "Documents with more than one live leaf.", float64(info.ConflictCount))
+	sink.addGauge("pending_records", "Pushes that are not merged: on a hub the quarantine, elsewhere those that no hub has accepted.", float64(database.CountPendingRecords()))
 	sink.addCounter("changes", "Changes written to the feed.", float64(info.UpdateSequence))
 	sink.addFlag("compaction_running", "1 while the database is being compacted.", info.CompactRunning)
 	if status, err := c.node.SyncStatus(name); err == nil {
@@ -167,12 +170,17 @@ func (c nodeCollector) collectDatabase(sink metricSink, name string) {
 		sink.addGauge("link_set_aside_documents", "Documents that either side of the link has set aside.", float64(status.DeferredCount+status.RefusedCount))
 		sink.addGauge("link_lag_seconds", "Time since the upstream, or the peer that is furthest behind, was caught up.", status.Lag.Seconds())
 	}
-	if devices, err := c.node.Devices(name); err == nil {
-		var maxLagSeconds int64
-		for _, device := range devices {
-			maxLagSeconds = max(maxLagSeconds, device.LagSeconds)
+	// The replicas of a sharded database share one list.
+	if stored := c.node.ListStoredNames(database.LogicalName()); len(stored) > 0 && stored[0] != name {
+		return
+	}
+	if page, err := c.node.ListDevices(context.Background(), name, devices.Query{}); err == nil {
+		sink.addGauge("devices", "Nodes that have synced: on a hub with any server, elsewhere with this one.", float64(page.Total-page.Counts[devices.StateNever]))
+		if c.node.Role() == node.RoleHub { // A depot cannot tell that a device now syncs elsewhere.
+			sink.addGauge("devices_never_synced", "Enrolled devices that no server has reported.", float64(page.Counts[devices.StateNever]))
+			sink.addGauge("devices_stale", "Devices not seen for three weeks, except moved and revoked ones.", float64(page.Counts[devices.StateStale]))
+			sink.addGauge("devices_with_pending_edits", "Devices whose last report had pending or refused edits.", float64(page.PendingDeviceCount))
 		}
-		sink.addGauge("devices", "Nodes that have synced with this one.", float64(len(devices)))
-		sink.addGauge("device_max_lag_seconds", "Longest time since a device was caught up.", float64(maxLagSeconds))
+		sink.addGauge("device_max_lag_seconds", "Longest time since a device was caught up, except moved and revoked ones.", float64(page.MaxLagSeconds))
 	}
 }

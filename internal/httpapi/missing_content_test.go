@@ -9,10 +9,10 @@ import (
 
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/routing"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
-	"github.com/portmere/coppice/test/revtreetest"
 )
 
 // putWithoutContent stores the document "order", whose attachment "photo" has a missing marker.
@@ -24,9 +24,15 @@ func (s *testServer) putWithoutContent(t *testing.T, content []byte) revtree.Lea
 	leaf.ID = document.ComputeRevisionID(revtree.RevisionID{}, false, leaf.Body, leaf.Attachments)
 	database, err := s.node.Store().Database("db")
 	require.NoError(t, err)
+	var state revtree.State
+	_, err = state.AddPath(leaf, []revtree.RevisionID{leaf.ID}, revtree.Options{Writer: 1 << 60})
+	require.NoError(t, err)
+	state.SetRouting(routing.State{Requests: []routing.Assignment{{Revision: leaf.ID.RoutingRevision()}}})
+	transfer, err := revtree.AppendTransfer(nil, &state, nil, revtree.TransferOptions{})
+	require.NoError(t, err)
 	results, err := database.WithAccess(store.FullAccess).Merge(store.MergeBatch{
 		Unobtainable: []store.SoughtAttachment{{ID: "order", SHA256: photo.SHA256, Length: photo.Length}},
-		Documents:    []store.Incoming{{ID: "order", Transfer: revtreetest.EncodeTransfer(leaf, []revtree.RevisionID{leaf.ID}, revtree.Options{Writer: 1 << 60}, nil)}},
+		Documents:    []store.Incoming{{ID: "order", Transfer: transfer}},
 	})
 	require.NoError(t, err)
 	require.NoError(t, results[0].Err)
@@ -45,11 +51,12 @@ func TestRelayCopiesADocumentWithMissingContent(t *testing.T) {
 
 // The export command reads this listing.
 func TestListingWithAttachmentsOutlastsMissingContent(t *testing.T) {
-	knownbug.ExpectFailure(t, 49, "status 503, expected 200")
+	t.Parallel()
 	s := startTestServer(t)
 	s.putWithoutContent(t, []byte("photo"))
 	s.put("/db/other", `{}`)
-	s.get("/db/_all_docs?include_docs=true&attachments=true").check("rows.*.id", "order other")
+	s.get("/db/_all_docs?include_docs=true&attachments=true").check("rows.*.id", "order other").check("rows.0.doc._attachments.photo.stub", "true")
+	s.get("/db/_changes?include_docs=true&attachments=true").check("results.0.doc._attachments.photo.stub", "true")
 }
 
 func TestStockReplicatorGetsADocumentWithMissingContent(t *testing.T) {

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"net/http"
@@ -26,6 +27,10 @@ type nodeHandler struct{ handler }
 // computeUUID changes when the node is restored, which starts a new incarnation of the system database.
 // PouchDB derives its checkpoint ids from it, and a live push writes checkpoints across a restore.
 func (s *server) computeUUID() string {
+	// The hubs of a sharded fleet share their checkpoints, and checkPushStart alone ends a push across a restore.
+	if s.shards != nil {
+		return fmt.Sprintf("%x", xxh3.HashString128(fmt.Sprint(s.store.ShardLayout())).Bytes())
+	}
 	var incarnationID uint64
 	if database, err := s.store.Database(auth.DatabaseName); err == nil {
 		incarnationID = database.IncarnationID()
@@ -48,6 +53,9 @@ func (h *nodeHandler) getWelcome() error {
 func (h *nodeHandler) getHealth() error {
 	if err := h.server.node.CheckUp(); err != nil {
 		return err
+	}
+	if reason := h.server.node.DescribeSlowness(); reason != "" {
+		return newError(http.StatusServiceUnavailable, "slow", "%s", reason)
 	}
 	return h.sendText(http.StatusOK, "{\"status\":\"ok\"}\n")
 }
@@ -75,7 +83,7 @@ func (h *nodeHandler) listDatabases() error {
 	if h.queryError != nil {
 		return h.queryError
 	}
-	names := slices.Sorted(slices.Values(h.server.store.DatabaseNames()))
+	names := h.server.node.ListLogicalNames()
 	if end != nil && !h.getBooleanParameter("inclusive_end", true) {
 		names = slices.DeleteFunc(names, func(name string) bool { return name == *end })
 	}
@@ -106,21 +114,22 @@ func (h *nodeHandler) listActiveTasks() error {
 
 // nodeStatus is the body of GET /_status.
 type nodeStatus struct {
-	Name          string                    `json:"name"`
-	Role          node.Role                 `json:"role"`
-	Version       string                    `json:"version"`
-	Online        bool                      `json:"online"`
-	NotReady      string                    `json:"not_ready,omitempty"`
-	DiskBytes     uint64                    `json:"disk_bytes"`
-	DiskFull      bool                      `json:"disk_full"`
-	StorageError  string                    `json:"storage_error,omitempty"`
-	Alarms        uint64                    `json:"alarms"`
-	Corruptions   uint64                    `json:"corruptions"`
-	Damage        *store.Damage             `json:"damage,omitzero"`
-	Warnings      []string                  `json:"warnings,omitempty"`
-	Sync          node.Statistics           `json:"sync"`
-	Auth          *node.AuthStatus          `json:"auth,omitzero"`
-	ObjectStorage *node.ObjectStorageStatus `json:"object_storage,omitzero"`
+	Name           string                    `json:"name"`
+	Role           node.Role                 `json:"role"`
+	Version        string                    `json:"version"`
+	Online         bool                      `json:"online"`
+	NotReady       string                    `json:"not_ready,omitempty"`
+	DiskBytes      uint64                    `json:"disk_bytes"`
+	DiskFull       bool                      `json:"disk_full"`
+	StorageError   string                    `json:"storage_error,omitempty"`
+	Alarms         uint64                    `json:"alarms"`
+	Corruptions    uint64                    `json:"corruptions"`
+	Damage         *store.Damage             `json:"damage,omitzero"`
+	Warnings       []string                  `json:"warnings,omitempty"`
+	Sync           node.Statistics           `json:"sync"`
+	Auth           *node.AuthStatus          `json:"auth,omitzero"`
+	ObjectStorage  *node.ObjectStorageStatus `json:"object_storage,omitzero"`
+	AwaitingBackup []string                  `json:"drops_awaiting_backup,omitempty"`
 }
 
 func (h *nodeHandler) getStatus() error {
@@ -128,9 +137,10 @@ func (h *nodeHandler) getStatus() error {
 	status := nodeStatus{
 		Name: n.Name(), Role: n.Role(), Version: h.server.options.Version, Online: n.IsOnline(), Sync: n.Statistics(), Auth: n.AuthStatus(),
 		DiskBytes: storage.DiskBytes, DiskFull: storage.DiskFull, Alarms: storage.AlarmCount, Corruptions: storage.CorruptionCount,
-		Damage:        h.server.store.Damage(),
-		ObjectStorage: n.GetObjectStorageStatus(),
-		Warnings:      n.ListWarnings(h.server.store.DatabaseNames()...),
+		Damage:         h.server.store.Damage(),
+		AwaitingBackup: n.ListDatabasesAwaitingBackup(),
+		ObjectStorage:  n.GetObjectStorageStatus(),
+		Warnings:       n.ListWarnings(h.server.store.DatabaseNames()...),
 	}
 	if err := n.CheckReady(""); err != nil {
 		status.NotReady = err.Error()
@@ -156,6 +166,18 @@ func (h *nodeHandler) putSwitch(set func(bool)) error {
 	return h.sendOK(http.StatusOK)
 }
 
+// BackupHeader holds the id with which the receiver of a backup confirms that it has stored it.
+const BackupHeader = "Coppice-Backup"
+
+func (h *nodeHandler) confirmBackup() error {
+	if err := h.server.store.ConfirmBackup(h.documentID); errors.Is(err, store.ErrNotFound) {
+		return newError(http.StatusNotFound, "not_found", "The id is that of none of the latest backups since the node started.")
+	} else if err != nil {
+		return err
+	}
+	return h.sendOK(http.StatusOK)
+}
+
 func (h *nodeHandler) getBackup() error {
 	h.writer.Header().Set("Content-Type", "application/octet-stream")
 	if h.request.Method == http.MethodHead {
@@ -163,6 +185,7 @@ func (h *nodeHandler) getBackup() error {
 	}
 	ctx, cancel := h.bindContext()
 	defer cancel()
+	h.writer.Header().Set(BackupHeader, h.server.store.BeginBackup())
 	if h.getBooleanParameter("object_references", false) {
 		holdName := h.server.store.GenerateHoldName()
 		h.writer.Header().Set(HoldHeader, holdName)

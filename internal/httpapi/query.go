@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
@@ -69,14 +68,6 @@ func (q *queryParameters) getRevisionsParameter(name string) []revtree.RevisionI
 		q.recordQueryError(newBadRequestError("Invalid rev format"))
 	}
 	return revisions
-}
-
-// selectWriteStatus returns status, or 202 if the request asks for more copies than the one that a node stores, as CouchDB does.
-func (q *queryParameters) selectWriteStatus(status int) int {
-	if q.getIntegerParameter("w", 1) > 1 {
-		return http.StatusAccepted
-	}
-	return status
 }
 
 // getParentRevision returns the revision named by the body, ?rev= and If-Match, which must agree.

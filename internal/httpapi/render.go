@@ -30,6 +30,8 @@ type readOptions struct {
 	conflicts, deletedConflicts bool
 	localSequence               bool
 	attachments                 bool
+	// stubsMissingContent leaves an attachment with a missing marker as a stub, so that it does not fail a whole listing.
+	stubsMissingContent bool
 	// attachmentsSince lists revisions that the client holds. Their attachments stay stubs.
 	attachmentsSince []revtree.RevisionID
 	// routingReader, if not nil, adds to _revisions the routing that this caller may see.
@@ -172,6 +174,7 @@ func buildRenderOptions(d *store.Document, leaf *revtree.Leaf, options *readOpti
 		render.Path = d.BuildPath(leaf.ID)
 	}
 	if reader := options.routingReader; reader != nil {
+		render.IdentifiesStubs = true
 		current := d.State.CurrentChannels()
 		render.Routing = d.State.ExportRouting(leaf, func(channel string) bool {
 			return reader.ReadAll || slices.Contains(reader.Read, channel) || slices.Contains(current, channel)
@@ -218,6 +221,11 @@ func (r *documentRenderer) appendDocument(d *store.Document, leaf *revtree.Leaf,
 	if render.Routing != nil {
 		if render.Routing.Ancestry, err = d.ExportAncestry(leaf); err != nil {
 			return err
+		}
+	}
+	if includesData := render.IncludeData; includesData != nil && options.stubsMissingContent {
+		render.IncludeData = func(attachment revtree.Attachment) bool {
+			return includesData(attachment) && !r.handle.Database().IsContentMissing(d.ID, attachment.SHA256)
 		}
 	}
 	if render.IncludeData != nil {

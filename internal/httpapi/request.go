@@ -57,7 +57,10 @@ func (r *deadlineReader) Read(buffer []byte) (int, error) {
 		return 0, io.EOF
 	}
 	deadlines, start := r.body.deadlines, time.Now()
+	// This follows the end of the read deadline. A cancelled request fails by its context.
+	defer func() { _ = deadlines.acquireSlot() }()
 	deadlines.setReadDeadline(start.Add(deadlines.stallTimeout - r.windowTime))
+	deadlines.releaseSlot()
 	length, err := r.body.request.Body.Read(buffer)
 	r.windowTime += time.Since(start)
 	r.windowBytes += length

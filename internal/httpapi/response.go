@@ -37,6 +37,7 @@ var (
 // response buffers a response body. Handlers append to buffer, also inside store callbacks, and
 // flush only outside them, so a slow client never holds a lock or an iterator.
 type response struct {
+	workSlot
 	writer       http.ResponseWriter
 	controller   *http.ResponseController
 	stallTimeout time.Duration
@@ -191,6 +192,8 @@ func (r *response) WriteHeader(status int) {
 }
 
 func (r *response) Write(data []byte) (int, error) {
+	r.releaseSlot()
+	defer func() { _ = r.acquireSlot() }() // A cancelled request fails at its next write.
 	r.WriteHeader(r.status)
 	for chunk := range slices.Chunk(data, stallWindowBytes) {
 		r.setWriteDeadline(time.Now().Add(r.stallTimeout))
@@ -228,6 +231,7 @@ func (r *response) setReadDeadline(deadline time.Time) {
 
 // finish sends the rest of the response. status applies if nothing has been flushed yet.
 func (r *response) finish(status int) error {
+	r.endScheduling()
 	if !r.started {
 		length := int64(len(r.buffer))
 		for _, insertion := range r.insertions {

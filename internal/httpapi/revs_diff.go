@@ -45,15 +45,20 @@ func (d *revisionsDiff) appendMissing(dst []byte) []byte {
 	return append(dst[:len(dst)-1], ']')
 }
 
+func (e *exchange) readOfferedRevisions() (revisionsByID map[string]offeredRevisions, _ error) {
+	if err := e.decodeJSON(&revisionsByID); err != nil {
+		return nil, err
+	}
+	return revisionsByID, checkBatchLength("the request body", len(revisionsByID))
+}
+
 // diffRevisions answers a body of the form {id: [revisions]}. It returns the documents that lack a revision, in id order.
 func (h *documentReader) diffRevisions() ([]revisionsDiff, error) {
-	var revisionsByID map[string]offeredRevisions
-	if err := h.decodeJSON(&revisionsByID); err != nil {
+	revisionsByID, err := h.readOfferedRevisions()
+	if err != nil {
 		return nil, err
 	}
-	if err := checkBatchLength("the request body", len(revisionsByID)); err != nil {
-		return nil, err
-	}
+	h.noteReplicator()
 	requests, diffs := make([]store.RevisionsRequest, len(revisionsByID)), make([]revisionsDiff, len(revisionsByID))
 	for index, id := range slices.Sorted(maps.Keys(revisionsByID)) {
 		texts := revisionsByID[id]

@@ -109,7 +109,7 @@ func splitRequestPath(escapedPath string) ([]string, error) {
 	case len(segments) > 3 && segments[1] == "_design" && strings.HasPrefix(segments[3], "_"):
 	case len(segments) > 2 && segments[1] == "_design":
 		segments = slices.Replace(segments, 1, 3, document.DesignPrefix+segments[2])
-	case len(segments) == 4 && segments[2] == "_design" && (segments[1] == "_tree" || segments[1] == "_resolve"):
+	case len(segments) == 4 && segments[2] == "_design" && slices.Contains([]string{"_tree", "_diff", "_history", "_revert", "_resolve"}, segments[1]):
 		segments = slices.Replace(segments, 2, 4, document.DesignPrefix+segments[3])
 	}
 	return segments, nil

@@ -1,6 +1,9 @@
 package httpapi
 
-import "net/http"
+import (
+	"net/http"
+	"slices"
+)
 
 // Permission is what a caller needs to use a route.
 type Permission int
@@ -58,6 +61,7 @@ func ListRoutes() []Route {
 		{put, "/_attachments_paused", admin, bind((*nodeHandler).putAttachmentsPaused), requireNothing},
 		{post, "/_acknowledge_damage", admin, bind((*nodeHandler).acknowledgeDamage), requireNothing},
 		{get, "/_backup", admin, bind((*nodeHandler).getBackup), requireNothing},
+		{put, "/_backup/{id}", admin, bind((*nodeHandler).confirmBackup), requireNothing},
 		{post, "/_objects/migrate", admin, bind((*nodeHandler).migrateAttachments), requireNothing},
 		{get, "/_objects/holds", admin, bind((*nodeHandler).listHolds), requireNothing},
 		{remove, "/_objects/holds/{id}", admin, bind((*nodeHandler).releaseHold), requireNothing},
@@ -102,6 +106,7 @@ func ListRoutes() []Route {
 		{post, "/{db}/_design_docs", database, bind((*listingHandler).listDesignDocuments), requireReady},
 
 		{post, "/{db}/_find", database, bind((*queryHandler).findDocuments), requireReady},
+		{post, "/{db}/_count", database, bind((*queryHandler).countDocuments), requireReady},
 		{post, "/{db}/_explain", database, bind((*queryHandler).explainQuery), requireReady},
 		{get, "/{db}/_index", database, bind((*queryHandler).listIndexes), requireReady},
 		{post, "/{db}/_index", admin, bind((*queryHandler).createIndex), requireReady},
@@ -111,8 +116,12 @@ func ListRoutes() []Route {
 		{get, "/{db}/_conflicts", database, bind((*listingHandler).listConflicts), requireReady},
 		{post, "/{db}/_resolve/{id}", database, bind((*documentWriter).resolveConflict), requireReady},
 		{get, "/{db}/_tree/{id}", database, bind((*documentReader).getTree), requireReady},
+		{get, "/{db}/_diff/{id}", database, bind((*documentReader).getDiff), requireReady},
+		{get, "/{db}/_history/{id}", database, bind((*documentReader).listHistory), requireReady},
+		{post, "/{db}/_revert/{id}", database, bind((*documentWriter).revertRevision), requireReady},
+		{get, "/{db}/_policy", database, bind((*databaseHandler).getPolicy), requireExisting},
+		{put, "/{db}/_policy", admin, bind((*databaseHandler).putPolicy), requireExisting},
 
-		{post, "/{db}/_channel_history", database, bind((*documentReader).postChannelHistory), requireReady},
 		{get, "/{db}/_sync", database, bind((*syncHandler).acceptSync), requireExisting},
 		{post, "/{db}/_sync", admin, bind((*syncHandler).postSync), requireExisting},
 		{get, "/{db}/_attachment", database, bind((*syncHandler).serveAttachment), requireReady},
@@ -125,6 +134,11 @@ func ListRoutes() []Route {
 		{get, "/{db}/_upload_status/{id}", admin, bind((*syncHandler).getUploadStatus), requireExisting},
 		{get, "/{db}/_refused/{id}", admin, bind((*syncHandler).exportRefused), requireExisting},
 		{remove, "/{db}/_refused/{id}", admin, bind((*syncHandler).discardRefused), requireExisting},
+		{get, "/{db}/_quarantine", admin, bind((*quarantineHandler).listRecords), requireExisting},
+		{get, "/{db}/_quarantine/{id}", admin, bind((*quarantineHandler).getRecord), requireExisting},
+		{get, "/{db}/_quarantine/{id}/{attachment}", admin, bind((*quarantineHandler).getAttachment), requireExisting},
+		{post, "/{db}/_quarantine/{id}/_release", admin, bind((*quarantineHandler).releaseRecord), requireReady},
+		{remove, "/{db}/_quarantine/{id}", admin, bind((*quarantineHandler).discardRecord), requireReady},
 		{get, "/{db}/_devices", admin, bind((*syncHandler).listDevices), requireExisting},
 		{get, "/{db}/_link", admin, bind((*syncHandler).getLink), requireExisting},
 		{put, "/{db}/_link", admin, bind((*syncHandler).putLink), requireNothing},
@@ -132,7 +146,7 @@ func ListRoutes() []Route {
 		{post, "/{db}/_override_recovery", admin, bind((*syncHandler).overrideRecovery), requireExisting},
 	}
 	routes = append(routes, listUnimplementedRoutes()...)
-	return append(routes, listAuthRoutes()...)
+	return slices.Concat(routes, listAuthRoutes(), listShardMapRoutes())
 }
 
 type unimplementedFeature struct{ pattern, feature string }

@@ -6,6 +6,7 @@ package httpapi
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
 	"net/http"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/console"
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/shardrouter"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -32,10 +34,15 @@ type Options struct {
 	Version string
 	// Metrics is served at /metrics. Nil creates one without fsync and session histograms.
 	Metrics *Metrics
+	// AdmitConnection counts the connection of an authenticated request against its principal.
+	// An error refuses the request with 503 and closes the connection. Nil admits every connection.
+	AdmitConnection func(*http.Request, *auth.Principal) error
 	// StallTimeout is the time that a client has to send or receive each 64 KiB of a body.
 	StallTimeout time.Duration
 	// RequestMemoryBytes bounds the memory of all large request bodies together. Past it, they get 503.
 	RequestMemoryBytes int64
+	// SpoolDirectory holds the large _bulk_docs requests for a sharded database. Empty selects the default for temporary files.
+	SpoolDirectory string
 
 	maxBulkDocumentBytes int64 // replaces MaxBulkDocumentBytes, in tests
 }
@@ -46,6 +53,10 @@ type server struct {
 	store   *store.Store
 	router  *router
 	budget  memoryBudget
+
+	schedulers credentialSchedulers
+	// shards is nil unless the node is a hub of a sharded fleet.
+	shards *shardrouter.Hub
 
 	missingCheckpoints *missingCheckpoints
 	listedLeaves       *listedLeaves
@@ -59,7 +70,23 @@ type server struct {
 
 // New returns the handler of the whole API. Change feeds end when their request's context is cancelled,
 // so http.Server.BaseContext should be cancelled on shutdown. Sync sessions end when the node closes.
-func New(options Options) http.Handler { return wrapCORS(newServer(options), options.CORSOrigins) }
+func New(options Options) *Handler {
+	s := newServer(options)
+	return &Handler{wrapCORS(s, options.CORSOrigins), s}
+}
+
+// A Handler serves the whole API.
+type Handler struct {
+	http.Handler
+	server *server
+}
+
+// Run does the background work of a sharded fleet's hub until ctx ends. On any other node it returns at once.
+func (h *Handler) Run(ctx context.Context) {
+	if h.server.shards != nil {
+		h.server.copyIndexes(ctx)
+	}
+}
 
 func newServer(options Options) *server {
 	if options.Logger == nil {
@@ -71,20 +98,22 @@ func newServer(options Options) *server {
 	if options.StallTimeout == 0 {
 		options.StallTimeout = DefaultStallTimeout
 	}
-	return &server{
+	s := &server{
 		options: options,
 		node:    options.Node,
 		store:   options.Node.Store(),
 		budget:  memoryBudget{limitBytes: cmp.Or(options.RequestMemoryBytes, DefaultRequestMemoryBytes)},
 		router:  newRouter(ListRoutes()),
+		shards:  newShardHub(options.Node),
 		metrics: options.Metrics.newHandler(options.Node),
 
 		missingCheckpoints: newMissingCheckpoints(),
 		listedLeaves:       newListedLeaves(),
 
 		consoleAssets: console.NewAssetHandler(),
-		consoleAPI:    console.NewAPIHandler(options.Node),
 	}
+	s.consoleAPI = console.NewAPIHandler(options.Node, s.summarizeShards)
+	return s
 }
 
 func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -94,8 +123,14 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		e.release()
 		s.recordRequest(e, time.Since(start))
 	}()
-	if err := e.dispatch(); err != nil && !e.sendLongPollOutage(err) {
-		e.sendError(err)
+	e.serve()
+}
+
+func (e *exchange) serve() {
+	if err := e.dispatch(); err != nil {
+		if err = e.convertShardError(err); !e.sendLongPollOutage(err) {
+			e.sendError(err)
+		}
 	}
 }
 
@@ -103,7 +138,7 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 // status, and ends its pull for good at a JSON body that is no feed.
 func (e *exchange) sendLongPollOutage(err error) (isSent bool) {
 	failure := classifyError(err)
-	if failure.status != http.StatusServiceUnavailable || e.started || e.route == nil || e.route.Pattern != "/{db}/_changes" {
+	if failure.status != http.StatusServiceUnavailable || e.started || e.scope != nil || e.route == nil || e.route.Pattern != "/{db}/_changes" {
 		return false
 	}
 	if query := e.request.URL.Query(); query.Get("feed") != "longpoll" || query.Get("include_docs") != "true" {

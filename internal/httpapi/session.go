@@ -38,7 +38,7 @@ func (h *sessionHandler) getSession() error {
 	case h.principal == nil:
 	case h.request.Header.Get("Authorization") == "":
 		info["authenticated"] = "cookie"
-	case h.principal.Role != "":
+	case h.principal.HasToken():
 		info["authenticated"] = "jwt"
 	default:
 		info["authenticated"] = "default"

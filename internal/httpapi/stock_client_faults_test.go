@@ -62,6 +62,20 @@ func TestPouchDBPushThatOutlivesItsCheckpointMustRestart(t *testing.T) {
 	s.expect(201, "PUT", "/db/_local/pull", `{"session_id":"s","history":[],"replicator":"pouchdb","version":1,"last_seq":"7-a-7"}`)
 }
 
+// Each session has started on another hub, and so reads the checkpoint only before its write.
+func TestPouchDBPushRestartsAtEachFailover(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 758, `session "second" gets status 201, expected 412`)
+	s := startTestServer(t)
+	for _, sessionID := range []string{"first", "second"} {
+		s.expect(404, "GET", "/db/_local/push", "")
+		checkpoint := `{"session_id":"` + sessionID + `","history":[],"replicator":"pouchdb","version":1,"last_seq":7}`
+		if status := s.send("PUT", "/db/_local/push", checkpoint).status; status != 412 {
+			t.Errorf("session %q gets status %d, expected 412", sessionID, status)
+		}
+	}
+}
+
 func TestFormerReaderWriteOfSupersededContentIsStored(t *testing.T) {
 	t.Parallel()
 	s := startTestServer(t)
@@ -134,7 +148,7 @@ func (s *testServer) withWriteOnlyChannel() *testServer {
 }
 
 func TestRxDBRepeatsAHandover(t *testing.T) {
-	knownbug.ExpectFailure(t, 299, "*.ok._id = order order")
+	t.Parallel()
 	s := startTestServer(t)
 	crew := s.withWriteOnlyChannel()
 	crew.put("/db/order?rev="+s.put("/db/order", `{"channels":["crew"]}`), `{"channels":["depot"]}`)
@@ -143,9 +157,20 @@ func TestRxDBRepeatsAHandover(t *testing.T) {
 }
 
 func TestRxDBRepeatsACreationInAWriteOnlyChannel(t *testing.T) {
-	knownbug.ExpectFailure(t, 299, "0.ok = -")
+	t.Parallel()
 	s := startTestServer(t).withWriteOnlyChannel()
 	for range 2 {
 		s.expect(201, "POST", "/db/_bulk_docs", `{"docs":[{"_id":"report","_deleted":false,"channels":["depot"]}]}`).check("0.ok", "true")
 	}
+}
+
+func TestRxDBCannotTestAGuessOfAnotherWritersDocument(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t)
+	crew := s.withWriteOnlyChannel()
+	stored := s.put("/db/report", `{"channels":["depot"],"meter":1}`)
+	for _, guess := range []string{"1", "2"} {
+		crew.expect(201, "POST", "/db/_bulk_docs", `{"docs":[{"_id":"report","_deleted":false,"channels":["depot"],"meter":`+guess+`}]}`).check("0.ok", "true")
+	}
+	s.get("/db/report?open_revs=all", "Accept", "application/json").check("*.ok._rev", stored)
 }

@@ -3,15 +3,10 @@ package httpapi
 import (
 	"context"
 	"errors"
-	"math"
 	"net/http"
-	"slices"
-	"strings"
-	"time"
 
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/node"
-	"github.com/portmere/coppice/internal/node/devices"
 	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/replicate/transport"
@@ -29,6 +24,8 @@ func (h *syncHandler) acceptSync() error {
 	if _, isServer := h.principal.Access(auth.DatabaseName); isServer {
 		h.writer.Header().Set(transport.CredentialHeader, h.server.node.DescribeCredential())
 	}
+	version, upstreams := h.principal.GetUpstreams()
+	transport.SetAssignedUpstreams(h.writer.Header(), version, upstreams)
 	h.status, h.started = http.StatusSwitchingProtocols, true
 	conn, err := transport.AcceptWebSocket(h.writer, h.request)
 	logger, handle := h.server.options.Logger, h.handle
@@ -104,19 +101,4 @@ func (h *syncHandler) getUploadStatus() error {
 		return err
 	}
 	return h.sendJSON(http.StatusOK, status)
-}
-
-// listDevices sends {"total","devices"}, least recently seen first. total counts after the filters.
-func (h *syncHandler) listDevices() error {
-	skip, limit := h.getIntegerParameter("skip", 0), h.getIntegerParameter("limit", math.MaxInt)
-	minAgeSeconds, prefix := float64(h.getIntegerParameter("older_than", 0)), h.query.Get("prefix")
-	listed, err := h.server.node.Devices(h.databaseName)
-	if err != nil {
-		return err
-	}
-	listed = slices.DeleteFunc(listed, func(device devices.Device) bool {
-		return minAgeSeconds > 0 && time.Since(device.LastContact).Seconds() < minAgeSeconds || !strings.HasPrefix(device.Name, prefix)
-	})
-	page := listed[min(skip, len(listed)):]
-	return h.sendJSON(http.StatusOK, map[string]any{"total": len(listed), "devices": page[:min(limit, len(page))]})
 }

@@ -27,13 +27,14 @@ type treeRevision struct {
 }
 
 type treeResponse struct {
-	ID             string             `json:"id"`
-	Winner         revtree.RevisionID `json:"winner"`
-	Leaves         []treeLeaf         `json:"leaves"` // winner first
-	Revisions      []treeRevision     `json:"revisions"`
-	Summary        []treeDot          `json:"summary"`
-	DeleteConflict bool               `json:"delete_conflict,omitzero"`
-	// Channels is the audience, which in a conflict need not be the winner's channels.
+	ID              string             `json:"id"`
+	Winner          revtree.RevisionID `json:"winner"`
+	Leaves          []treeLeaf         `json:"leaves"` // winner first
+	Revisions       []treeRevision     `json:"revisions"`
+	Summary         []treeDot          `json:"summary"`
+	DeleteConflict  bool               `json:"delete_conflict,omitzero"`
+	ChannelConflict bool               `json:"channel_conflict,omitzero"`
+	// Channels is the current channels, which in a conflict need not be the winner's channels.
 	Channels       []string `json:"channels"`
 	ChannelHistory []string `json:"channel_history,omitempty"`
 }
@@ -48,12 +49,13 @@ func convertDots(dots []revtree.Dot) []treeDot {
 
 func (h *documentReader) getTree() error {
 	err := h.handle.View(h.documentID, func(d *store.Document) error {
+		conflicts := d.State.Conflicts()
 		tree := treeResponse{
 			ID: d.ID, Winner: d.State.Winner().ID, Summary: convertDots(d.State.ListWriterEntries()),
-			DeleteConflict: d.State.HasDeleteConflict(), Channels: d.State.CurrentChannels(),
+			DeleteConflict: conflicts.HasDeleteConflict, ChannelConflict: conflicts.HasChannelConflict, Channels: d.State.CurrentChannels(),
 		}
 		if h.access.ReadAll {
-			tree.ChannelHistory = d.State.ChannelHistory()
+			tree.ChannelHistory = d.State.Routing().History
 		}
 		for _, leaf := range d.State.Leaves() {
 			tree.Leaves = append(tree.Leaves, treeLeaf{leaf.ID, leaf.Deleted, leaf.Channels, convertDots(leaf.Dots)})

@@ -201,6 +201,21 @@ func (d *Definition) AppendPosition(dst []byte, values Values, id string) []byte
 	return d.appendKeys(dst, values, id, maxFieldKeyBytes)
 }
 
+// VisitTruncatedKeys calls visit for each field whose key AppendPosition truncates. prefixHash identifies the position before the
+// truncation, and restHash the whole key. Two positions with one prefixHash and different values of restHash have an arbitrary order.
+func (d *Definition) VisitTruncatedKeys(position []byte, values Values, visit func(field string, prefixHash, restHash uint64)) {
+	if len(position) <= maxFieldKeyBytes {
+		return
+	}
+	end := 0
+	for column, value := range values {
+		keyLength := len(appendFieldKey(nil, d.Fields[column].Path, value, maxFieldKeyBytes))
+		if end += keyLength; keyLength > maxFieldKeyBytes {
+			visit(d.Fields[column].Name, xxh3.Hash(position[:end-8]), binary.BigEndian.Uint64(position[end-8:]))
+		}
+	}
+}
+
 // AppendStoredPosition appends the key of an index entry. Its first MaxStoredKeyBytes are those of AppendPosition.
 func (d *Definition) AppendStoredPosition(dst []byte, values Values, id string) []byte {
 	return d.appendKeys(dst, values, id, MaxStoredKeyBytes)

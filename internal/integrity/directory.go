@@ -7,7 +7,9 @@
 package integrity
 
 import (
+	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -102,13 +104,21 @@ func (d Directory) patchFile(name string, offset int64, content []byte) error {
 
 // ReplaceFile durably and atomically gives a file new content.
 func (d Directory) ReplaceFile(name string, content []byte) error {
+	return d.ReplaceStream(name, func(w io.Writer) error {
+		_, err := w.Write(bytes.Clone(content)) // A vfs.File may modify its argument.
+		return err
+	})
+}
+
+// ReplaceStream is ReplaceFile for the content that write produces. Its writer may modify the slices that it gets.
+func (d Directory) ReplaceStream(name string, write func(io.Writer) error) error {
 	temporaryPath := d.joinPath("new-" + name)
 	file, err := d.FS.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(bytes.Clone(content)) // A vfs.File may modify its argument.
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+	buffered := bufio.NewWriter(file)
+	if err := errors.Join(cmp.Or(write(buffered), buffered.Flush()), file.Sync(), file.Close()); err != nil {
 		return err
 	}
 	return errors.Join(d.FS.Rename(temporaryPath, d.joinPath(name)), d.sync())

@@ -13,8 +13,11 @@ var ErrMalformed = errors.New("malformed compressed segment")
 
 // A Decoder expands the segments of one stream in order, and retains them. The zero value is ready.
 type Decoder struct {
-	model  model
-	lookup lookup
+	history []byte
+	// indexes and neighbors are the halves of each position. Every byte waits for neighbors, and only a match for indexes.
+	indexes   [1 << positionBits]uint32
+	neighbors [1 << positionBits]uint16
+	lookup    lookup
 	// code is the offset of the input's value in an interval of width.
 	code, width uint64
 	input       []byte
@@ -22,12 +25,14 @@ type Decoder struct {
 }
 
 // Reset starts another stream.
-func (d *Decoder) Reset() { d.model.history = d.model.history[:0] }
+func (d *Decoder) Reset() { d.history = d.history[:0] }
 
 // DecodeSegment returns the plainLength bytes of an untrusted segment, in time linear in plainLength.
 // The result is valid until Reset, and must not be modified. An error ends the stream.
 func (d *Decoder) DecodeSegment(compressed []byte, plainLength int) ([]byte, error) {
-	if len(d.model.history) == 0 {
+	if len(d.history) == 0 {
+		clear(d.indexes[:])
+		clear(d.neighbors[:])
 		var isValid bool
 		if compressed, isValid = d.lookup.readTables(compressed); !isValid {
 			return nil, fmt.Errorf("%w: the tables are invalid", ErrMalformed)
@@ -37,43 +42,52 @@ func (d *Decoder) DecodeSegment(compressed []byte, plainLength int) ([]byte, err
 	if prefixBytes <= 0 || textStart > uint64(plainLength) {
 		return nil, fmt.Errorf("%w: the text starts outside the segment of %d bytes", ErrMalformed, plainLength)
 	}
-	m := &d.model
-	start := m.extendHistory(plainLength)
+	var start int
+	d.history, start = extendHistory(d.history, plainLength)
 	d.input, d.readCount = compressed, prefixBytes
 	d.code, d.width = d.readWord()<<32|d.readWord(), math.MaxUint64
 	isValid := d.decodeColumn(&structureColumn, start, start+int(textStart)) && d.decodeColumn(&textColumn, start+int(textStart), start+plainLength)
 	if !isValid || d.readCount != d.getExpectedReadCount() {
 		return nil, fmt.Errorf("%w: %d bytes do not decode to %d bytes", ErrMalformed, len(compressed), plainLength)
 	}
-	return slices.Clip(m.history[start:]), nil
+	return slices.Clip(d.history[start:]), nil
 }
 
 // decodeColumn returns false if a match passes end, or a symbol is invalid.
 func (d *Decoder) decodeColumn(c *column, index, end int) bool {
-	m := &d.model
-	for recent := uint32(readWindow(m.history, index)); index < end; index++ {
-		context, source, _ := m.predict(c, uint64(recent), index)
+	for recent := uint32(readWindow(d.history, index)); index < end; index++ {
+		context, source := d.predict(c, recent, index)
 		symbol := d.decodeSymbol(context)
 		if symbol == matchSymbol {
-			length := d.decodeLength(getLengthContext(m.history, index, source), end-index)
+			length := d.decodeLength(getLengthContext(d.history, index, source), end-index)
 			if length > end-index {
 				return false
 			}
 			// A match may overlap its source.
 			for matchEnd := index + length; index < matchEnd; {
-				index += copy(m.history[index:matchEnd], m.history[source:index])
+				index += copy(d.history[index:matchEnd], d.history[source:index])
 			}
 			if index == end {
 				break
 			}
-			recent, symbol = uint32(readWindow(m.history, index)), d.decodeSymbol(m.endMatch(c, index, source+length, length))
+			recent = uint32(readWindow(d.history, index))
+			context, _ = d.predict(c, recent, index)
+			symbol = d.decodeSymbol(getContextAfterMatch(context, d.history[source+length], length))
 		}
 		if symbol >= matchSymbol {
 			return false
 		}
-		m.history[index], recent = byte(symbol), recent>>8|symbol<<24
+		d.history[index], recent = byte(symbol), recent>>8|symbol<<24
 	}
 	return true
+}
+
+// predict is Encoder.predict, with only the four bytes before index in window.
+func (d *Decoder) predict(c *column, window uint32, index int) (context uint32, source int) {
+	hash, neighbors := hashWindow(window), uint16(window>>16)
+	context, source = c.computeContext(neighbors, neighbors^d.neighbors[hash]), int(d.indexes[hash])
+	d.indexes[hash], d.neighbors[hash] = uint32(index), neighbors
+	return context, source
 }
 
 const wordBytes = 4

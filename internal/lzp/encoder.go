@@ -9,12 +9,17 @@ import (
 // An Encoder compresses the segments of one stream below 2 GiB, and retains them.
 // A stream is a call of Reset, then of AddSegment for each segment, then of AppendSegment for each.
 type Encoder struct {
-	model     model
+	history   []byte
+	positions [1 << positionBits]position
 	histogram histogram
 	// tokens has a context and a symbol for each step of the parse, until the histogram replaces both with a cell.
 	tokens   []uint32
 	segments []parsedSegment
 }
+
+// A position is the last occurrence of four bytes, which index follows. The low half of neighbors has the
+// last two of them, and the high half the next two bytes, which spares most reads of history.
+type position struct{ index, neighbors uint32 }
 
 type parsedSegment struct{ textStart, firstToken, endToken int }
 
@@ -22,14 +27,17 @@ const tokenSymbolBits = 16
 
 // Reset starts a stream.
 func (e *Encoder) Reset() {
-	e.model.history, e.tokens, e.segments = e.model.history[:0], e.tokens[:0], e.segments[:0]
+	e.history, e.tokens, e.segments = e.history[:0], e.tokens[:0], e.segments[:0]
+	clear(e.positions[:])
 	e.histogram.reset()
 }
 
 // AddSegment copies and parses plain, which should consist of uvarints up to textStart.
 func (e *Encoder) AddSegment(plain []byte, textStart int) {
-	start, firstToken := e.model.extendHistory(len(plain)), len(e.tokens)
-	copy(e.model.history[start:], plain)
+	var start int
+	e.history, start = extendHistory(e.history, len(plain))
+	copy(e.history[start:], plain)
+	firstToken := len(e.tokens)
 	e.parse(&structureColumn, start, start+textStart)
 	e.parse(&textColumn, start+textStart, start+len(plain))
 	e.histogram.countTokens(e.tokens[firstToken:])
@@ -47,10 +55,10 @@ func (e *Encoder) AppendSegment(dst []byte, index int) []byte {
 
 // parse appends at most one token for each byte.
 func (e *Encoder) parse(c *column, index, end int) {
-	m, count := &e.model, len(e.tokens)
-	history, tokens := m.history[:end+paddingBytes], growByDoubling(e.tokens, end-index)[:count+end-index]
+	count := len(e.tokens)
+	history, tokens := e.history[:end+paddingBytes], growByDoubling(e.tokens, end-index)[:count+end-index]
 	for index < end {
-		literalCount, source := m.parseLiterals(c, history[index-4:], index, tokens[count:count+end-index])
+		literalCount, source := e.parseLiterals(c, history[index-4:], index, tokens[count:count+end-index])
 		if index, count = index+literalCount, count+literalCount; index == end {
 			break
 		}
@@ -65,7 +73,8 @@ func (e *Encoder) parse(c *column, index, end int) {
 			tokens[count], count, context = context<<tokenSymbolBits|uint32(min(rest, maxLengthSymbol)), count+1, continuationContext
 		}
 		if index += length; index < end {
-			tokens[count] = m.endMatch(c, index, source+length, length)<<tokenSymbolBits | uint32(history[index])
+			context, _, _ = e.predict(c, readWindow(history, index), index)
+			tokens[count] = getContextAfterMatch(context, history[source+length], length)<<tokenSymbolBits | uint32(history[index])
 			index, count = index+1, count+1
 		}
 	}
@@ -74,16 +83,25 @@ func (e *Encoder) parse(c *column, index, end int) {
 
 // parseLiterals fills tokens with the bytes from index on. It returns the number before the first whose
 // prediction may hold for minMatchLength bytes, and the index of that prediction.
-func (m *model) parseLiterals(c *column, windows []byte, index int, tokens []uint32) (count, source int) {
+func (e *Encoder) parseLiterals(c *column, windows []byte, index int, tokens []uint32) (count, source int) {
 	for count := range tokens {
 		window := binary.LittleEndian.Uint64(windows[count : count+8 : count+8])
-		context, source, difference := m.predict(c, window, index+count)
+		context, source, difference := e.predict(c, window, index+count)
 		tokens[count] = context<<tokenSymbolBits | uint32(uint8(window>>32))
 		if difference == 0 {
 			return count, source
 		}
 	}
 	return len(tokens), 0
+}
+
+// predict returns the context of the byte at index, the index of its prediction, and 0 if that may hold for
+// two bytes. window has the four bytes before index, and the four from index on.
+func (e *Encoder) predict(c *column, window uint64, index int) (context uint32, source int, difference uint32) {
+	entry, neighbors := &e.positions[hashWindow(uint32(window))], uint32(window>>16)
+	source, difference = int(entry.index), entry.neighbors^neighbors
+	*entry = position{uint32(index), neighbors}
+	return c.computeContext(uint16(neighbors), uint16(difference)), source, difference
 }
 
 // measureMatch reads up to paddingBytes past end.

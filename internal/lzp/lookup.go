@@ -1,15 +1,22 @@
 package lzp
 
-import "math/bits"
+import (
+	"math"
+	"math/bits"
+)
 
 // A lookup finds the interval that contains a value, in the table of a context.
 type lookup struct {
-	// tables has an index in slots × 32 + the shift that turns a value into an offset from it.
-	tables [contextCount]uint32
-	// A slot has the index of the first of entries that overlaps its values.
-	slots []uint32
+	tables [contextCount]tableHeader
+	// A slot has the offset, in its table, of the first entry that overlaps its values. One byte keeps the slots in the processor's cache.
+	slots []uint8
 	// Each table ends with an entry for invalidSymbol, which covers the remaining values.
 	entries []tableEntry
+}
+
+type tableHeader struct {
+	// slots has an index in lookup.slots × shiftLimit + the shift that turns a value into an offset from it.
+	slots, firstEntry uint32
 }
 
 const invalidSymbol, shiftLimit = symbolCount, 32
@@ -18,7 +25,7 @@ const invalidSymbol, shiftLimit = symbolCount, 32
 func (l *lookup) readTables(data []byte) (rest []byte, isValid bool) {
 	r := gammaReader{data: data}
 	l.slots, l.entries = l.slots[:0], l.entries[:0]
-	var kindTables [kindCount]uint32
+	var kindTables [kindCount]tableHeader
 	for kind := range kindTables {
 		kindTables[kind] = l.readTable(&r)
 	}
@@ -38,20 +45,21 @@ func (l *lookup) readTables(data []byte) (rest []byte, isValid bool) {
 	return data[(r.bitOffset+7)/8:], true
 }
 
-func (l *lookup) readTable(r *gammaReader) uint32 {
+func (l *lookup) readTable(r *gammaReader) tableHeader {
 	// With four to eight slots for each symbol, the first candidate is mostly right.
 	const extraSlotBits, maxSlotBits = 2, 8
 	index := len(l.entries)
-	l.entries = r.appendTable(l.entries)
+	l.entries = r.appendTable(growByDoubling(l.entries, symbolCount+1))
 	shift, end := probabilityBits-min(bits.Len(uint(len(l.entries)-index))+extraSlotBits, maxSlotBits), uint16(0)
 	if len(l.entries) > index {
 		end = l.entries[len(l.entries)-1].start + l.entries[len(l.entries)-1].size
 	}
 	l.entries = append(l.entries, tableEntry{symbol: invalidSymbol, start: end, size: maxValue + 1 - end})
-	table := uint32(len(l.slots)*shiftLimit + shift)
-	for value := 0; value <= maxValue; index++ {
-		for entry := l.entries[index]; value < int(entry.start)+int(entry.size); value += 1 << shift {
-			l.slots = append(l.slots, uint32(index))
+	table := tableHeader{uint32(len(l.slots)*shiftLimit + shift), uint32(index)}
+	l.slots = growByDoubling(l.slots, 1<<maxSlotBits)
+	for offset, value := 0, 0; value <= maxValue; offset++ {
+		for entry := l.entries[index+offset]; value < int(entry.start)+int(entry.size); value += 1 << shift {
+			l.slots = append(l.slots, uint8(min(offset, math.MaxUint8)))
 		}
 	}
 	return table
@@ -62,7 +70,7 @@ const maxValue = 1<<probabilityBits - 2
 // findEntry requires a value up to maxValue.
 func (l *lookup) findEntry(context uint32, value uint16) *tableEntry {
 	table := l.tables[context]
-	for index := l.slots[table/shiftLimit+uint32(value)>>(table%shiftLimit)]; ; index++ {
+	for index := table.firstEntry + uint32(l.slots[table.slots/shiftLimit+uint32(value)>>(table.slots%shiftLimit)]); ; index++ {
 		if entry := &l.entries[index]; value-entry.start < entry.size {
 			return entry
 		}

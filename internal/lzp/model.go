@@ -27,28 +27,12 @@ const (
 	longMatchLength = 4
 )
 
-// A model holds what the encoder and the decoder have learnt from the same bytes.
-type model struct {
-	history []byte
-	// positions maps the hash of four bytes to their last occurrence.
-	positions [1 << positionBits]position
-}
-
-type position struct {
-	// index follows the four bytes. The low half of neighbors has the last two of them, which tell occurrences with
-	// the same hash apart. In an encoder, the high half has the next two bytes, which spares most reads of history.
-	index, neighbors uint32
-}
-
 // extendHistory makes room for a segment, and returns its index. An empty history starts a stream.
-func (m *model) extendHistory(length int) (start int) {
-	if len(m.history) == 0 {
-		m.history = append(m.history, make([]byte, paddingBytes)...)
-		clear(m.positions[:])
+func extendHistory(history []byte, length int) (_ []byte, start int) {
+	if len(history) == 0 {
+		history = append(history, make([]byte, paddingBytes)...)
 	}
-	start = len(m.history)
-	m.history = growByDoubling(m.history, length+paddingBytes)[:start+length]
-	return start
+	return growByDoubling(history, length+paddingBytes)[:len(history)+length], len(history)
 }
 
 // growByDoubling is slices.Grow, whose steps of a quarter would allocate five times the final size.
@@ -59,14 +43,13 @@ func growByDoubling[T any](list []T, count int) []T {
 	return slices.Grow(list, max(count, len(list)))
 }
 
-// predict returns the context of the byte at index, the index of its prediction, and 0 if that may hold for
-// two bytes. window has the four bytes before index, and in an encoder those from index on.
-func (m *model) predict(c *column, window uint64, index int) (context uint32, source int, difference uint32) {
-	entry, neighbors := &m.positions[uint32(window)*hashMultiplier>>(32-positionBits)], uint32(window>>16)
-	source, difference = int(entry.index), entry.neighbors^neighbors
-	*entry = position{uint32(index), neighbors}
-	context = c.secondLast[uint8(neighbors)] | c.last[uint8(neighbors>>8)]
-	return context | (uint32(uint16(difference))-1)>>16&(1<<hasPredictionShift), source, difference
+// hashWindow selects the position that records the last occurrence of four bytes.
+func hashWindow(window uint32) uint32 { return window * hashMultiplier >> (32 - positionBits) }
+
+// computeContext takes the two preceding bytes, which tell occurrences with the same hash apart, and their
+// exclusive or with those of the last occurrence.
+func (c *column) computeContext(neighbors, difference uint16) uint32 {
+	return c.secondLast[uint8(neighbors)] | c.last[neighbors>>8] | (uint32(difference)-1)>>16&(1<<hasPredictionShift)
 }
 
 func readWindow(history []byte, index int) uint64 {
@@ -78,11 +61,10 @@ func getLengthContext(history []byte, index, source int) uint32 {
 	return continuationContext + 1 + (uint32(history[index-1])<<8|uint32(history[source]))*hashMultiplier>>(32-lengthContextBits)
 }
 
-// endMatch returns the context of the byte at index, which differs from that at source.
-func (m *model) endMatch(c *column, index, source, length int) uint32 {
-	context, _, _ := m.predict(c, readWindow(m.history, index), index)
+// getContextAfterMatch replaces the context of the byte that ends a match of length, and differs from predicted.
+func getContextAfterMatch(context uint32, predicted byte, length int) uint32 {
 	if length >= longMatchLength {
-		return wrongPredictionClass<<classShift + uint32(m.history[source])
+		return wrongPredictionClass<<classShift + uint32(predicted)
 	}
 	return context &^ (1 << hasPredictionShift)
 }

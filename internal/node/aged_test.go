@@ -53,6 +53,24 @@ func TestAgedDocumentsCostOnlyTheirNewTombstones(t *testing.T) {
 	})
 }
 
+func TestAgedDocumentsArePushedAsDeltas(t *testing.T) {
+	runResumeTest(t, func(f *resumeFixture) {
+		f.editHotDocuments(f.hub)
+		f.resolveConflicts(100)
+		f.tablet.sync()
+		// A request would add a sketch of 1,161 bytes for each document.
+		const maxDocumentBytes = 500
+		for range 10 {
+			f.resolveConflicts(2)
+			f.requireCatchUpCost(2, hotDocumentCount*maxDocumentBytes)
+		}
+		f.resolveConflicts(2)
+		f.editHotDocuments(f.tablet)
+		f.requireCatchUpCost(2, 2*hotDocumentCount*maxDocumentBytes)
+		f.requireConverged()
+	})
+}
+
 func TestChangesOfReassignedDocumentsCostAHashEach(t *testing.T) {
 	runResumeTest(t, func(f *resumeFixture) {
 		const formerCount, movedCount, maxHashBytes, maxRemovalBytes = orderCount - 20, 10, 5, 100

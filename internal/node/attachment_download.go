@@ -239,7 +239,7 @@ func (l *link) sendDatabaseRequest(ctx context.Context, method, serverURL, endpo
 	if err != nil {
 		return nil, err
 	}
-	request, err := http.NewRequestWithContext(ctx, method, baseURL+"/"+remote.EscapeSegment(l.settings.Database)+"/"+endpoint+"?"+query.Encode(), nil)
+	request, err := http.NewRequestWithContext(ctx, method, baseURL+"/"+remote.EscapeSegment(l.getRemoteName())+"/"+endpoint+"?"+query.Encode(), nil)
 	if err != nil {
 		return nil, err
 	}
@@ -257,6 +257,8 @@ func (n *Node) ServeAttachment(ctx context.Context, w http.ResponseWriter, query
 		return serveRetentions(w, query, handle)
 	} else if query.Has(reportParameter) {
 		return n.serveReport(ctx, w, query, handle)
+	} else if query.Has(replicatedParameter) {
+		return n.serveReplicationReport(ctx, w, query.Get(replicatedParameter), handle)
 	}
 	sha, shaError := hex.DecodeString(query.Get("sha256"))
 	length, lengthError := strconv.ParseInt(query.Get("length"), 10, 64)
@@ -279,7 +281,7 @@ func (n *Node) ServeAttachment(ctx context.Context, w http.ResponseWriter, query
 	request := store.AttachmentRequest{ID: id, Attachment: attachment, Channel: query.Get("channel"), RechecksMarker: l != nil && l.isManual() && l.attachments.isOnDemand()}
 	content, err := handle.ServeOnDemand(pollContext, request, query.Get("forward") != "false")
 	if errors.Is(err, store.ErrNotDownloaded) && pollContext.Err() != nil && l != nil {
-		w.Header().Set(progressHeader, fmt.Sprint(l.attachments.getProgress(id, attachment.SHA256)))
+		w.Header().Set(progressHeader, fmt.Sprint(l.findMember(id).attachments.getProgress(id, attachment.SHA256)))
 		w.WriteHeader(http.StatusAccepted)
 		_, err = io.WriteString(w, "{\"ok\":true}\n")
 		return err

@@ -100,6 +100,7 @@ func (m *attachmentManager) start() {
 
 // waitForDownload implements store.AttachmentSource.
 func (m *attachmentManager) waitForDownload(ctx context.Context, handle *store.Handle, request store.AttachmentRequest) error {
+	m = &m.link.findMember(request.ID).attachments
 	d, err := m.joinDownload(handle, downloadKey{handle.Access().Name, request.ID, request.Channel, request.Attachment.SHA256, request.Attachment.Length, request.StopsAtVerdict})
 	if err != nil {
 		return err
@@ -320,7 +321,7 @@ type AttachmentStatus struct {
 func (m *attachmentManager) getStatus() (*AttachmentStatus, error) {
 	l := m.link
 	status := &AttachmentStatus{OnDemand: m.isOnDemand(), Paused: l.node.areAttachmentsPaused.Load(), StoredBytes: int64(l.database.AttachmentBytes())}
-	missingContent, err := l.database.ListMissingContent()
+	missingContent, err := l.database.ListLostContent()
 	if err != nil {
 		return nil, err
 	} else if status.MissingCount = len(missingContent); status.MissingCount > 0 {
@@ -348,10 +349,7 @@ func (n *Node) SetAttachmentsPaused(isPaused bool) {
 	if n.areAttachmentsPaused.Swap(isPaused) == isPaused {
 		return
 	}
-	n.mutex.Lock()
-	links := slices.Collect(maps.Values(n.links))
-	n.mutex.Unlock()
-	for _, l := range links {
+	for _, l := range n.listLinks() {
 		if isPaused {
 			l.attachments.cancelDownloads(ErrAttachmentsPaused)
 		} else if l.settings.Database != authDatabase {

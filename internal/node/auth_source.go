@@ -2,15 +2,11 @@ package node
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
 	"reflect"
 	"slices"
 	"time"
 
 	"github.com/portmere/coppice/internal/auth"
-	"github.com/portmere/coppice/internal/node/readiness"
-	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -35,7 +31,7 @@ func (n *Node) AuthStatus() *AuthStatus {
 	if l == nil {
 		return nil
 	}
-	status, verdict := &AuthStatus{Source: l.settings.tokenOwner}, n.GetVerdict(authDatabase)
+	status, verdict := &AuthStatus{Source: l.getTokenDatabase()}, n.GetVerdict(authDatabase)
 	l.mutex.Lock()
 	currentAt := cmp.Or(l.gate.followedUntil.Load(), new(cmp.Or(l.stored.LastComplete.UTC(), l.startTime)))
 	for _, group := range l.groups {
@@ -53,26 +49,28 @@ func (n *Node) AuthStatus() *AuthStatus {
 	return status
 }
 
-// CheckSigningKey fails if a peer has revoked this hub's signing key. The revocation cannot arrive while that peer refuses the hub's own token.
-func (n *Node) CheckSigningKey() error {
-	if authenticator := n.authenticator.Load(); authenticator != nil && authenticator.NamesCurrentKeyAsRevoked(n.GetVerdict(authDatabase).Reason) {
-		return fmt.Errorf("%w: a peer has revoked this hub's signing key; issue this hub a new token on that peer, and install it first", ErrNotReady)
+// GetOwnToken returns the OwnToken of auth.Options.
+func (n *Node) GetOwnToken() string {
+	if l := n.getLink(authDatabase); l != nil {
+		return l.settings.Token
 	}
-	return nil
+	return ""
 }
 
-// SetAuthenticator lets the node sign and verify attestations, exchange revocations, and end the
+// SetAuthenticator lets the node exchange revocations, and end the
 // sessions of credentials that it can no longer judge.
 func (n *Node) SetAuthenticator(authenticator *auth.Authenticator) {
-	authenticator.SetPeerCheck(n.checkPeerDelivery)
-	n.authenticator.Store(authenticator)
-	n.store.SetWithdrawalCheck(authenticator.IsWithdrawnAfter)
+	authenticator.ObservePasswordChanges(n.requestPasswordExchanges)
+	if n.authenticator.Swap(authenticator) == nil && n.options.Role != RoleTablet {
+		n.supervisor.Go(n.runDeviceReports)
+	}
+	n.store.SetPendingAuthority(pendingAuthority{authenticator, n})
 	// The authenticator may have created authDatabase.
 	if err := n.refreshAuthLink(); err != nil {
 		n.logger.Error("cannot follow the system database", "database", authDatabase, "error", err)
 	}
-	n.supersedeLostUsers()
 	n.CheckDepotReports()
+	n.gates.announceChange() // A shardFollower may have a change to publish.
 	n.requestPeerTokenRenewals()
 }
 
@@ -100,15 +98,17 @@ func (n *Node) updateAuthLink() error {
 	if n.options.Role == RoleTablet {
 		return nil
 	}
+	if n.shards != nil && n.shards.link.Database != "" {
+		return n.startAuthLink(n.shards.buildAuthLink(), n.replaceServers)
+	}
 	links := n.Links()
 	if len(links) == 0 {
 		if l := n.getLink(authDatabase); l != nil {
 			n.deleteLink(authDatabase)
 			// If this fails, a later link refuses credentials until its first delivery.
 			_ = l.database.PutMetadata(store.MetadataEntry{Key: blockKey})
-			n.supersedeLostUsers()
 		}
-		return n.startUnlinkedAuthGate()
+		return n.startUnlinkedGate(authDatabase)
 	}
 	database, err := n.store.OpenOrCreateDatabase(authDatabase)
 	if err != nil {
@@ -121,45 +121,30 @@ func (n *Node) updateAuthLink() error {
 		n.logger.Info("revocations come from the servers of this database's link", "database", settings.Database)
 		_ = database.PutMetadataLazily(store.MetadataEntry{Key: authSourceKey, Value: []byte(settings.Database)})
 	}
-	settings.tokenOwner, settings.Database, settings.Channels = settings.Database, authDatabase, nil
+	start := n.startLink
+	if settings.FollowGroups {
+		settings.Upstreams = n.getLink(settings.Database).settings.Upstreams
+		if current := n.getLink(authDatabase); current != nil && current.settings.Token == settings.Token {
+			start = n.replaceServers
+		}
+	}
+	settings.tokenOwner, settings.Database, settings.Channels, settings.FollowGroups = settings.Database, authDatabase, nil, false
+	return n.startAuthLink(settings, start)
+}
+
+// startAuthLink calls start unless the link of authDatabase has settings already.
+func (n *Node) startAuthLink(settings Link, start func(*store.Database, Link) error) error {
+	database, err := n.store.OpenOrCreateDatabase(authDatabase)
+	if err != nil {
+		return err
+	}
+	if authenticator := n.authenticator.Load(); authenticator != nil {
+		authenticator.SetOwnToken(settings.Token)
+	}
 	if current := n.getLink(authDatabase); current != nil && reflect.DeepEqual(current.settings, settings) {
 		return nil
 	}
-	return n.startLink(database, settings)
-}
-
-// startUnlinkedAuthGate lets a single hub wait for its depots after a restore or a repair.
-func (n *Node) startUnlinkedAuthGate() error {
-	database, err := n.store.Database(authDatabase)
-	if n.options.Role != RoleHub || errors.Is(err, store.ErrDatabaseNotFound) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	if current := n.gates.getGates()[authDatabase]; current != nil && current.database == database {
-		return nil
-	}
-	if err := n.supervisor.BeginTask(); err != nil {
-		return err
-	}
-	go n.superviseUnlinkedGate(n.startGate(n.supervisor.Lifetime(), database, nil, readiness.Config{}))
-	return nil
-}
-
-// superviseUnlinkedGate replaces g when the store reopens.
-func (n *Node) superviseUnlinkedGate(g *gate) {
-	defer n.supervisor.EndTask()
-	select {
-	case <-g.database.Closed():
-	case <-n.supervisor.Lifetime().Done():
-		return
-	}
-	for n.refreshAuthLink() != nil {
-		if !notify.Sleep(n.supervisor.Lifetime(), restartDelay) {
-			return
-		}
-	}
-	n.gates.removeGate(g)
+	return start(database, settings)
 }
 
 func (n *Node) refreshAuthLink() error {

@@ -36,7 +36,7 @@ func TestDeltaFromAWrongBaseLeavesNoGapInTheHistory(t *testing.T) {
 		f.tablet.sync()
 		f.hub.stop()
 		second.start()
-		waitUntilQuiescent()
+		second.serveWithoutWitness()
 		f.editOrders(second, "hub", 0, orderCount)
 		f.tablet.edit("first", "crew")
 		f.useSlowLink(0)

@@ -3,6 +3,7 @@ package node_test
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"testing"
 	"time"
 
@@ -141,6 +142,59 @@ func TestRoamingTabletPullsDeltasFromAHint(t *testing.T) {
 	})
 }
 
+func TestTabletFromADepotPullsDeltasFromTheOtherHub(t *testing.T) {
+	runResumeTest(t, func(f *resumeFixture) {
+		require.NoError(f.t, f.hub.SetLink(node.Link{Database: databaseName, Peers: buildURLs("second")}))
+		second := f.add("second", node.RoleHub, node.Link{Peers: buildURLs("hub")})
+		f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub")})
+		waitUntilQuiescent()
+		f.tablet.setUpstream("depot")
+		f.tablet.sync()
+		f.createOrders()
+		waitUntilQuiescent()
+		f.hub.edit("first", "crew") // Its page carries the hub's hints to the depot.
+		time.Sleep(5 * time.Second)
+		f.tablet.sync()
+		f.editOrders(f.hub, "hub", 0, changedCount)
+		f.editOrders(f.tablet, "tablet", orderCount-10, orderCount)
+		time.Sleep(5 * time.Second)
+		f.hub.stop()
+		f.hub = second
+		f.tablet.setUpstream("second")
+		f.requireCatchUpCost(2, (changedCount+10)*maxDeltaBytes)
+		f.requireConverged()
+	})
+}
+
+func TestTabletFromAHubPullsDeltasFromADepot(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		runResumeTest(t, func(f *resumeFixture) {
+			depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub")})
+			time.Sleep(5 * time.Second)
+			f.createOrders()
+			// The second round leaves the tablet's checkpoint on the depot older than that on the hub.
+			for range 2 {
+				time.Sleep(2 * time.Minute)
+				f.editOrders(f.hub, "hub", 0, orderCount)
+				time.Sleep(2 * time.Minute)
+				f.tablet.setUpstream("hub")
+				f.tablet.sync()
+				f.editOrders(f.hub, "hub", 0, changedCount)
+				f.editOrders(f.tablet, "tablet", orderCount-10, orderCount)
+				time.Sleep(5 * time.Second)
+				if isRestarted {
+					depot.restartFrom(depot.disk, depot.Links()...)
+					time.Sleep(time.Minute)
+				}
+				f.tablet.setUpstream("depot")
+				f.requireCatchUpCost(3, (changedCount+10)*maxDeltaBytes)
+				time.Sleep(5 * time.Second)
+				f.requireConverged()
+			}
+		})
+	}
+}
+
 func TestRoamingOnShortConnectionsKeepsItsHint(t *testing.T) {
 	runRoamingTest(t, func(f *resumeFixture, second *member) {
 		const editCount, conflictCount = 200, 10
@@ -172,7 +226,7 @@ func TestStatesThatTheHintedServerLacksAreUploaded(t *testing.T) {
 		f.hub.stop()
 		second.restartFrom(disk)
 		f.hub = second
-		waitUntilQuiescent()
+		second.serveWithoutWitness()
 		f.tablet.sync()
 		second.requireGenerations(formatOrderID(0), 2)
 		second.requireGenerations(formatOrderID(19), 2)
@@ -226,7 +280,10 @@ func TestDeltasThatDoNotApplyAreSentAgain(t *testing.T) {
 			f.useSlowLink(budgetBytes)
 			f.tablet.sync()
 			f.tablet.sync() // The hub has added its dot to each leaf whose parent the tablet does not know.
-			f.requireConverged()
+			// The two hubs never sync, so each keeps its own issue of the creations.
+			if !maps.EqualFunc(f.hub.listDigests(), f.tablet.listDigests(), func(hub, tablet stateDigests) bool { return hub.tree == tablet.tree }) {
+				t.Fatal("the hub's trees differ from the tablet's")
+			}
 			f.tablet.requireGenerations(formatOrderID(10), 2, 2)
 		})
 	}

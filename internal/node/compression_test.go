@@ -54,7 +54,7 @@ func TestStoredBodiesArriveIntactAndSmall(t *testing.T) {
 func TestFirstSyncIsSmallerOnASlowLink(t *testing.T) {
 	bubbletest.Run(t, func(t *testing.T) {
 		f := newFleet(t)
-		hub, edits, channels := f.add("hub", node.RoleHub, node.Link{}), make([]store.Edit, 600), []string{"crew"}
+		hub, edits, channels := f.add("hub", node.RoleHub, node.Link{}), make([]store.Edit, 2400), []string{"crew"}
 		for index := range uint64(len(edits)) {
 			edits[index] = store.Edit{ID: workload.FormatDocumentID(1, index), Body: workload.AppendBody(nil, 1, index, 0, channels), Channels: channels}
 		}

@@ -118,7 +118,7 @@ func (n *Node) loadDirectoryID() (err error) {
 	if n.directory, err = readDirectoryRecord(n.options.Store.Directory); err == nil {
 		n.directoryID, n.resumedStateTime = n.directory.ID, n.directory.StopTime
 		if !n.directory.copyTime.IsZero() {
-			err = n.store.ReportCopy(n.directory.copyTime)
+			n.store.ReportCopy(n.directory.copyTime)
 		}
 		n.replaceCopyMarker()
 	}

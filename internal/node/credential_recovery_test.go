@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -25,7 +26,9 @@ type authenticatingServer struct {
 
 func (m *member) startAuthentication() authenticatingServer {
 	t := m.fleet.t
-	authenticator, err := auth.New(auth.Options{Store: m.Store(), Role: auth.Role(m.role)})
+	// A hub keeps its identity key across restarts. Each new one would add a record for every earlier one.
+	identitySeed := sha256.Sum256([]byte(m.name))
+	authenticator, err := auth.New(auth.Options{Store: m.Store(), Role: auth.Role(m.role), IdentitySeed: identitySeed[:]})
 	require.NoError(t, err)
 	t.Cleanup(authenticator.Close)
 	return authenticatingServer{authenticator, t, httpapi.New(httpapi.Options{Node: m.Node, Authenticator: authenticator})}

@@ -6,7 +6,6 @@ import (
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 	"github.com/portmere/coppice/test/revtreetest"
 )
@@ -73,7 +72,6 @@ func TestEditPassesAStaleLeafWithoutItsAttachment(t *testing.T) {
 	t.Run("invalid counters", func(t *testing.T) { requireEditPassesStaleLeaf(t, defaultFingerprints, true) })
 	t.Run("no fingerprints", func(t *testing.T) { requireEditPassesStaleLeaf(t, noFingerprints, false) })
 	t.Run("invalid counters and no fingerprints", func(t *testing.T) {
-		knownbug.ExpectFailure(t, 319, "the hub's winner has generation 31, expected 32; the depot has 3 leaves")
 		requireEditPassesStaleLeaf(t, noFingerprints, true)
 	})
 }

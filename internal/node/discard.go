@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
@@ -25,19 +27,36 @@ const (
 	reconnectPollInterval = 10 * time.Millisecond
 )
 
-// findRefused returns the link that cannot upload the document id.
-func (n *Node) findRefused(database, id string) (*link, error) {
-	status, err := n.SyncStatus(database)
+// findRefused returns the link that cannot upload the document id. If it is only a pending record of that document
+// that is refused, record is the oldest such one.
+func (n *Node) findRefused(name, id string) (l *link, record *store.PendingRecord, _ error) {
+	database, err := n.store.Database(name)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	isRefused := slices.ContainsFunc(status.Refused, func(entry replicate.Deferral) bool { return entry.ID == id }) ||
-		slices.Contains(status.Deferred, replicate.Deferral{ID: id, Reason: store.ErrDiscardedUpstream.Error()})
+	status, err := n.buildSyncStatus(database)
+	if l = n.getLink(name); err != nil || l == nil || store.IsPendingRecordID(id) {
+		return nil, nil, cmp.Or(err, ErrNotRefused)
+	}
+	isListed := func(id string) bool {
+		return slices.ContainsFunc(status.Refused, func(entry replicate.Deferral) bool { return entry.ID == id })
+	}
+	isDiscarded := func(entry replicate.Deferral) bool {
+		return entry.ID == id && entry.Code == protocol.ReasonDiscardedUpstream
+	}
+	if isListed(id) || slices.ContainsFunc(status.Deferred, isDiscarded) {
+		return l.findMember(id), nil, nil
+	}
 	isTruncated := status.RefusedCount > len(status.Refused) || status.DeferredCount > len(status.Deferred)
-	if l := n.getLink(database); l != nil && (isRefused || isTruncated && l.isAnswered(id)) {
-		return l, nil
+	for _, record := range database.ListPendingRecordsOf(id) {
+		if isListed(record.GetStorageID()) || isTruncated && record.IsRefused {
+			return l.findMember(id), &record, nil
+		}
 	}
-	return nil, ErrNotRefused
+	if isTruncated && l.findMember(id).isAnswered(id) {
+		return l.findMember(id), nil, nil
+	}
+	return nil, nil, ErrNotRefused
 }
 
 // isAnswered reports whether a server has either refused or stored the current state of id. A
@@ -55,9 +74,12 @@ func (l *link) isAnswered(id string) (isAnswered bool) {
 
 // ExportRefused writes a refused document as store.Handle.ExportLeaves does, and returns the digest that DiscardRefused takes.
 func (n *Node) ExportRefused(database, id string, w io.Writer) (digest string, err error) {
-	l, err := n.findRefused(database, id)
+	l, record, err := n.findRefused(database, id)
 	if err != nil {
 		return "", err
+	} else if record != nil {
+		exported, err := l.database.ExportPendingRecord(record.ID, w)
+		return store.FormatDigest(exported), err
 	}
 	exported, err := l.database.WithAccess(store.FullAccess).WithHidden().ExportLeaves(id, w)
 	return store.FormatDigest(exported), err
@@ -70,7 +92,9 @@ func (n *Node) DiscardRefused(ctx context.Context, database, id, digest string) 
 	if err != nil {
 		return fmt.Errorf("%w: digest is %.32q, expected the member \"digest\" with which the export ends", store.ErrInvalidArgument, digest)
 	}
+	n.discardCount.Add(1)
 	l, err := n.discardState(database, id, revtree.Digest(exported))
+	n.discardCount.Add(1)
 	if err != nil {
 		return err
 	}
@@ -88,9 +112,15 @@ func (n *Node) DiscardRefused(ctx context.Context, database, id, digest string) 
 // a stale upstream may answer the refetch of id, and the checkpoint of another, current or former, may be past its newer state.
 func (n *Node) discardState(database, id string, digest revtree.Digest) (*link, error) {
 	defer n.lockConfiguration()()
-	l, err := n.findRefused(database, id)
-	if err != nil {
+	l, record, err := n.findRefused(database, id)
+	switch {
+	case err != nil:
 		return nil, err
+	case record != nil && record.ComputeDigest() != digest:
+		return nil, fmt.Errorf("%w: the document has changed since the export", store.ErrConflict)
+	case record != nil:
+		defer n.endContinuousSessions(l.database, record.GetLastSender())
+		return l, l.database.DiscardPendingRecord(record.ID)
 	}
 	if err := l.getUploadHandle().View(id, func(document *store.Document) error {
 		if document.State.Digest() != digest {
@@ -104,8 +134,8 @@ func (n *Node) discardState(database, id string, digest revtree.Digest) (*link, 
 	if err = replicate.DeletePullCheckpoints(l.database); err == nil {
 		err = l.database.Discard(id, digest)
 	}
-	err = errors.Join(err, n.startLink(l.database, l.settings))
-	return n.getLink(database), err
+	err = errors.Join(err, n.startLink(l.database, l.configured))
+	return n.getLink(database).findMember(id), err
 }
 
 // interruptSessions replaces the connected continuous sessions. A server asks for a refused document

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 	"testing"
 
 	"github.com/portmere/coppice/internal/node"
@@ -35,6 +36,28 @@ func (m *member) writeChannels(id string, channels ...string) {
 	results, err := m.getHandle().Write([]store.Edit{{ID: id, Parent: m.listLeaves(id)[0], Body: body, Channels: channels}})
 	require.NoError(m.fleet.t, err)
 	require.NoError(m.fleet.t, results[0].Err)
+}
+
+func TestReaderFollowsAConnectedDepotsDiscardOfAMoveOutOfItsChannels(t *testing.T) {
+	knownbug.ExpectFailure(t, 254, "reader holds generations [2]")
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		hub := f.add("hub", node.RoleHub, node.Link{})
+		depot := f.addGrantedDepot("crew", "crew")
+		author, reader := f.addTablet("author", "crew", "depot"), f.add("reader", node.RoleTablet, node.Link{Upstreams: buildURLs("depot")})
+		hub.edit("order", "crew")
+		waitUntilQuiescent()
+		author.sync()
+		depot.SetOnline(false)
+		author.edit("order", "archive")
+		author.sync()
+		waitUntilQuiescent()
+		depot.SetOnline(true)
+		waitUntilQuiescent()
+		require.NoError(t, depot.discardRefused("order"))
+		waitUntilQuiescent()
+		depot.requireGenerations("order", 1)
+		reader.requireGenerations("order", 1)
+	})
 }
 
 // The tablets are offline during the discard, so they see only the hub's state that replaces it.
@@ -74,7 +97,9 @@ func TestDiscardOnADepotReachesItsTablets(t *testing.T) {
 				depot.requireGenerations("order", 1)
 				reader.sync()
 				reader.requireGenerations("order", 1)
-				require.NoError(t, unsubscribed.discardRefused("order")) // Only a subscriber records which states it pulled.
+				if !slices.Contains(channels, "crew") { // bug 254
+					require.NoError(t, unsubscribed.discardRefused("order"))
+				}
 				unsubscribed.requireGenerations("order", 1)
 
 				require.NoError(t, author.discardRefused("order"))
@@ -211,7 +236,6 @@ func (f *fleet) addGrantedDepot(channel, writeChannel string) *member {
 }
 
 func TestEarlierAuthorFollowsADiscard(t *testing.T) {
-	knownbug.ExpectFailure(t, 254, store.ErrDiscardedUpstream.Error())
 	runFleetTest(t, func(t *testing.T, f *fleet) {
 		f.add("hub", node.RoleHub, node.Link{})
 		depot, tablet := f.addGrantedDepot("crew", "crew"), f.addTablet("tablet", "crew", "depot")

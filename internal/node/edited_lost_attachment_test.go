@@ -5,7 +5,6 @@ import (
 
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/store"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -55,7 +54,6 @@ func TestLostAttachmentThatNoUpstreamHasBlocksNoPull(t *testing.T) {
 }
 
 func TestEditWithALostAttachmentPassesADepotAfterAReassignment(t *testing.T) {
-	knownbug.ExpectFailure(t, 306, `hub holds generations [2] of "a", expected [2 2]`)
 	runFleetTest(t, func(t *testing.T, f *fleet) {
 		hub := f.add("hub", node.RoleHub, node.Link{})
 		photo := hub.attachPhoto("a")

@@ -239,10 +239,11 @@ func (n *Node) findReplicatedState(handle *store.Handle, id string) (sequence ui
 	return sequence, digest
 }
 
-// readStateDigest returns "" for a document that cannot be read.
+// readStateDigest omits the routing state, which refers to no attachment, and which a tablet of 0.4.0 lacks.
+// It returns "" for a document that cannot be read.
 func readStateDigest(handle *store.Handle, id string) (sequence uint64, digest string) {
 	_ = handle.View(id, func(document *store.Document) error {
-		sequence, digest = document.Sequence, store.FormatDigest(document.State.Digest())
+		sequence, digest = document.Sequence, store.FormatDigest(document.State.TreeDigest())
 		return nil
 	})
 	return sequence, digest

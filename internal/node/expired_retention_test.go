@@ -5,13 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/portmere/coppice/internal/store"
-	"github.com/portmere/coppice/test/knownbug"
+	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/test/require"
 )
 
-func TestOfflineEditKeepsItsAttachmentBeyondTheRetention(t *testing.T) {
-	knownbug.ExpectFailure(t, 10, store.ErrContentMissing.Error())
+func TestOfflineEditKeepsItsAttachmentForTheLifetimeOfAToken(t *testing.T) {
 	runWithTwoHubs(t, func(t *testing.T, f *fleet, hub1, hub2 *member) {
 		photo := hub1.attachPhoto("a")
 		tablet := f.addContinuousTablet("tablet", true, "hub-1")
@@ -23,7 +21,7 @@ func TestOfflineEditKeepsItsAttachmentBeyondTheRetention(t *testing.T) {
 		for _, m := range members {
 			m.stop()
 		}
-		time.Sleep(store.AttachmentRetention)
+		time.Sleep(auth.DefaultLifetime - time.Hour)
 		for _, m := range slices.Backward(members) {
 			m.start()
 			waitUntilQuiescent()

@@ -8,7 +8,6 @@ import (
 
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/node/uploads"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -52,11 +51,11 @@ func TestInterruptedFailoverMakesNoUploadedDocumentPending(t *testing.T) {
 	})
 }
 
-// failOverReader lets a tablet that may only read pull "order" from the hub, and then sync with a depot that lacks it.
-func (f *fleet) failOverReader(isHubRestored bool) (reader *member) {
+// failOverReader lets a tablet that may write only writeChannels pull "order" from the hub, and then sync with a depot that lacks it.
+func (f *fleet) failOverReader(isHubRestored bool, writeChannels ...string) (reader *member) {
 	hub := f.add("hub", node.RoleHub, node.Link{})
 	f.addDisconnectedDepot()
-	f.setGrant("reader", crewChannels, []string{})
+	f.setGrant("reader", crewChannels, append([]string{}, writeChannels...))
 	reader = f.add("reader", node.RoleTablet, node.Link{Upstreams: buildURLs("depot", "hub"), Channels: crewChannels, Token: "reader", Manual: true})
 	snapshot, depot := hub.copyDisk(), f.members["depot"]
 	hub.edit("order", "crew")
@@ -72,10 +71,22 @@ func (f *fleet) failOverReader(isHubRestored bool) (reader *member) {
 	return reader
 }
 
-func TestReaderAtALaggingDepotHasNoRefusedDocument(t *testing.T) {
-	knownbug.ExpectFailure(t, 310, "reader reports {State:refused")
+// The reader cannot tell this history from that of TestReaderWithTheOnlyCopyReportsItsRefusal. See docs/limits.md.
+func TestReaderAtALaggingDepotReportsARefusalUntilThatHasCaughtUp(t *testing.T) {
 	runFleetTest(t, func(_ *testing.T, f *fleet) {
-		f.failOverReader(false).requireUploadState("order", uploads.StateUploaded)
+		reader, hub := f.failOverReader(false), f.members["hub"]
+		reader.requireBacklog(1, 1)
+		hub.restartFrom(hub.disk)
+		f.setUnreachable("")
+		f.members["depot"].reconnect()
+		reader.sync()
+		reader.requireUploadState("order", uploads.StateUploaded)
+	})
+}
+
+func TestWriterOfAnotherChannelAtALaggingDepotHasNoRefusedDocument(t *testing.T) {
+	runFleetTest(t, func(_ *testing.T, f *fleet) {
+		f.failOverReader(false, "reports").requireBacklog(0, 0)
 	})
 }
 

@@ -10,7 +10,6 @@ import (
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/bubbletest"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -71,7 +70,6 @@ func TestIdenticalEditIsRecognizedAfterAnyNumberOfEdits(t *testing.T) {
 	if bubbletest.IsRaceBuild {
 		t.Skip("it takes minutes under the race detector")
 	}
-	knownbug.ExpectFailure(t, 26, "hub holds generations [16500 2]")
 	runResumeTest(t, func(f *resumeFixture) {
 		f.editPastIdenticalRevision(f.hub, 16_500, 0)
 		f.tablet.sync()
@@ -93,7 +91,6 @@ func TestHubGetsFingerprintsAtARevsLimitOfOne(t *testing.T) {
 }
 
 func TestHubGetsTheFingerprintsOfAStateThatATabletHasCarried(t *testing.T) {
-	knownbug.ExpectFailure(t, 26, "hub holds generations [32 2]")
 	stopDepotAfterCarriedState(t, false)
 }
 
@@ -168,7 +165,6 @@ func TestHubGetsTheFingerprintsOfATabletsLargeDocument(t *testing.T) {
 }
 
 func TestReplacedHubGetsItsPeersFingerprintsAfterADepotHasRefilledIt(t *testing.T) {
-	knownbug.ExpectFailure(t, 103, "hub holds generations [32 2]")
 	runResumeTest(t, func(f *resumeFixture) {
 		peer := f.add("peer", node.RoleHub, node.Link{Upstreams: buildURLs("hub"), Manual: true})
 		peer.sync()

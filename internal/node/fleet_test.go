@@ -38,8 +38,6 @@ type fleet struct {
 	members map[string]*member
 	// grants maps a token to its access; the empty token has full access.
 	grants map[string]store.Access
-	// attestationKeys holds the node.Options.AttestationKeys of a member, by its name.
-	attestationKeys map[string]node.AttestationKeys
 	// byteLimit, if positive, cuts each connection after the client has moved that many bytes.
 	byteLimit atomic.Int64
 	// link, if set, carries every connection.
@@ -78,6 +76,8 @@ type member struct {
 	objects blob.ObjectClient
 	// syncDelay is the duration of each fsync, from the next start.
 	syncDelay time.Duration
+	// keySuffix changes node.Options.ProofKey, from the next start.
+	keySuffix string
 }
 
 func newFleet(t *testing.T) *fleet {
@@ -220,12 +220,30 @@ func (m *member) start(links ...node.Link) {
 	n, err := node.Open(node.Options{
 		Store: store.Options{Directory: "data", FS: delaySyncs(m.disk, m.syncDelay), Objects: m.objects, FingerprintBytes: m.fleet.fingerprintBytes}, Name: m.name, Role: m.role, Links: links,
 		Transport: &http.Transport{DialTLSContext: m.fleet.dialAttachmentServer, DisableKeepAlives: true},
-		Connect:   m.fleet.connect, Tuning: m.fleet.tuning, AttestationKeys: m.fleet.attestationKeys[m.name],
+		Connect:   m.fleet.connect, Tuning: m.fleet.tuning, ProofKey: []byte(m.name + m.keySuffix),
 	})
 	require.NoError(m.fleet.t, err)
+	n.Store().SetPendingAuthority(grantAuthority{m.fleet})
 	m.fleet.mutex.Lock()
 	defer m.fleet.mutex.Unlock()
 	m.Node, m.fleet.members[m.name] = n, m
+}
+
+// grantAuthority is the store.PendingAuthority of fleet.grants. Each credential lists every other as a forwarder.
+type grantAuthority struct{ fleet *fleet }
+
+func (grantAuthority) GetEnrollment(string) (int64, int64, error) { return 0, 0, nil }
+
+func (a grantAuthority) FindRights(_ *store.Database, sender store.PendingSender, _ time.Time) (rights store.SenderRights, err error) {
+	a.fleet.mutex.Lock()
+	defer a.fleet.mutex.Unlock()
+	err = store.ErrForbidden
+	for _, access := range a.fleet.grants {
+		if rights.Forwarders = append(rights.Forwarders, access.Name); access.Name == sender.Name {
+			rights.Access, err = access, nil
+		}
+	}
+	return rights, err
 }
 
 func (m *member) stop() {

@@ -1,8 +1,6 @@
 package node
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/portmere/coppice/internal/notify"
@@ -32,10 +30,7 @@ func (n *Node) runFlushes() {
 }
 
 func (n *Node) flushStatus() {
-	n.mutex.Lock()
-	links := slices.Collect(maps.Values(n.links))
-	n.mutex.Unlock()
-	for _, l := range links {
+	for _, l := range n.listLinks() {
 		l.flushStatus()
 	}
 	n.devices.Flush()

@@ -7,7 +7,6 @@ import (
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -40,19 +39,35 @@ func TestAuthorDropsADocumentThatItsDepotHasDroppedTwice(t *testing.T) {
 	}
 }
 
-func TestDepotWithoutAGrantDropsAnImportThatTheHubHas(t *testing.T) {
-	knownbug.ExpectFailure(t, 281, "foreign holds generations [1]")
+func TestDepotWithoutAGrantDropsAStockPushThatTheHubHas(t *testing.T) {
+	checkRepeatedPushToAForeignDepot(t, store.Access{Name: "stock", Read: crewChannels, Write: crewChannels})
+}
+
+// The hub must not confirm a revision id that the depot may have guessed. See docs/limits.md.
+func TestDepotWithoutAGrantListsAnImportAsRefusedUntilItIsDiscarded(t *testing.T) {
+	checkRepeatedPushToAForeignDepot(t, store.FullAccess)
+}
+
+func checkRepeatedPushToAForeignDepot(t *testing.T, client store.Access) {
 	runWithTwoHubs(t, func(t *testing.T, f *fleet, hub, _ *member) {
+		f.mutex.Lock()
+		f.grants["stock"] = client
+		f.mutex.Unlock()
 		depot := f.addSubscriber("foreign", node.RoleDepot, "hub-1", []string{"other"}, []string{"other"})
 		waitUntilQuiescent()
 		edit := store.Edit{ID: "order", Path: []revtree.RevisionID{revtree.NewHashedRevisionID(1, [16]byte{1})}, Channels: crewChannels, Body: []byte(`{"channels":["crew"]}`)}
 		for _, m := range []*member{hub, depot} {
-			results, err := m.getHandle().Write([]store.Edit{edit})
+			results, err := m.getDatabase().WithAccess(client).Write([]store.Edit{edit})
 			require.NoError(t, err)
 			require.NoError(t, results[0].Err)
 			waitUntilQuiescent()
 		}
 		depot.requireHidden("order", false)
+		if client.IsFull() {
+			depot.requireBacklog(1, 1)
+			require.NoError(t, depot.getDatabase().DiscardPendingRecord(depot.getDatabase().ListPendingRecords()[0].ID))
+			waitUntilQuiescent()
+		}
 		depot.requireBacklog(0, 0)
 	})
 }

@@ -34,8 +34,14 @@ func TestFullTabletUploads(t *testing.T) {
 		tablet.SetOnline(true)
 		waitUntilQuiescent()
 		hub.requireDocumentCount(602)
-		if status := tablet.getStatus(); status.PendingEdits != 0 || status.CaughtUp || !status.Connected || len(status.Deferred) != 1 {
-			t.Fatalf("status = %+v, expected a connection with no pending edit and one document deferred", status)
+		// The assignments of its own 601 creations wait for space too.
+		if status := tablet.getStatus(); status.PendingEdits != 0 || status.CaughtUp || !status.Connected || len(status.Deferred) != 602 {
+			t.Fatalf("status = %+v, expected a connection with no pending edit and 602 documents deferred", status)
+		}
+		tablet.reportFreeBytes(1 << 40)
+		waitUntilQuiescent()
+		if status := tablet.getStatus(); !status.CaughtUp || len(status.Deferred) != 0 {
+			t.Fatalf("status = %+v with free space, expected caught up", status)
 		}
 	})
 }

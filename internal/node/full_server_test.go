@@ -65,11 +65,13 @@ func TestFullTabletDoesNotRepeatAWrongHint(t *testing.T) {
 		f.tablet.sync()
 		f.hub.stop()
 		second.start()
-		waitUntilQuiescent()
-		f.tablet.edit("offline", "crew")
+		second.serveWithoutWitness()
+		id := formatOrderID(1) // A creation would return with its assignment, for which the tablet has no space.
+		generation := f.tablet.listLeaves(id)[0].Generation()
+		f.tablet.edit(id, "crew")
 		f.tablet.reportFreeBytes(0)
 		_, err := f.syncFor(time.Hour, nil)
 		require.NoError(t, err)
-		second.requireGenerations("offline", 1)
+		second.requireGenerations(id, generation+1)
 	})
 }

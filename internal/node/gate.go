@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/internal/node/gateway"
 	"github.com/portmere/coppice/internal/node/readiness"
 	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/store"
@@ -29,7 +30,7 @@ var (
 type gate struct {
 	node     *Node
 	database *store.Database
-	// link is nil for the authDatabase of a single hub.
+	// link is nil on a single hub.
 	link     *link
 	lifetime context.Context
 	// pullDelays holds the requested readiness.Pull of each source.
@@ -59,6 +60,11 @@ func (n *Node) startGate(lifetime context.Context, database *store.Database, l *
 	if config.IsEmpty && l != nil && len(l.settings.Peers) > 0 {
 		config.HasEmptyDisk, config.IsEstablished = n.lacksCredentials(), !config.HoldsCredentials && n.hasCaughtUpOnCredentials()
 	}
+	// Unlike a new depot, a new gateway has no use without its upstreams, and would deny the documents of an unreachable shard.
+	// So would a new replica of a shard.
+	if _, isReplica := n.findOwnShard(database.Name()); config.IsEmpty && l != nil && (l.isShardLink() || isReplica) {
+		config.HasEmptyDisk = true
+	}
 	// Without a source, nothing could ever confirm a copy.
 	if l != nil {
 		var err error
@@ -66,12 +72,18 @@ func (n *Node) startGate(lifetime context.Context, database *store.Database, l *
 			n.logger.Warn("cannot record whether the data directory is a copy", "error", err)
 		}
 	}
+	n.addWitnesses(database, &config)
 	g := &gate{node: n, database: database, link: l, lifetime: lifetime, mutex: make(chan struct{}, 1), machine: readiness.New(config)}
+	if l != nil {
+		g.mutex = l.gateMutex
+	}
 	for range config.ServerCounts {
 		g.pullDelays = append(g.pullDelays, make(chan time.Duration, 1))
 	}
 	g.verdict.Store(new(g.machine.Verdict()))
-	n.gates.putGate(g)
+	if l == nil || l.isFirstMember() {
+		n.gates.putGate(g)
+	}
 	g.reportEvent(readiness.Started{})
 	return g
 }
@@ -103,8 +115,8 @@ func (n *Node) hasCaughtUpOnCredentials() bool {
 	return err != nil || !stored.LastComplete.IsZero()
 }
 
-func (l *link) startGate() *gate {
-	config := readiness.Config{IsManual: l.isManual(), HasCaughtUp: !l.stored.LastComplete.IsZero()}
+func (l *link) startGate(wasServing bool) *gate {
+	config := readiness.Config{IsManual: l.isManual(), WasServing: wasServing, HasCaughtUp: !l.stored.LastComplete.IsZero()}
 	for _, group := range l.groups {
 		config.ServerCounts = append(config.ServerCounts, len(group.urls))
 	}
@@ -124,10 +136,34 @@ func (g *gate) applyEvent(event readiness.Event) error {
 		g.followedUntil.Store(new(time.Now()))
 	}
 	g.verdict.Store(new(g.machine.Verdict()))
+	if g.isShardGate() {
+		g.link.publishState(func(state *gateway.State) { state.Verdict = *g.verdict.Load() }, nil)
+	}
 	<-g.mutex
 	g.node.gates.announceChange()
 	for _, action := range actions {
 		g.startAction(action)
+	}
+	return err
+}
+
+func (g *gate) isShardGate() bool { return g.link != nil && g.link.isShardLink() }
+
+// getDatabaseVerdict covers every shard of a gateway.
+func (g *gate) getDatabaseVerdict() *readiness.Verdict {
+	if g.isShardGate() {
+		return &g.link.combined.Load().Verdict
+	}
+	return g.verdict.Load()
+}
+
+// applyDatabaseEvent is applyEvent for every shard of a gateway.
+func (g *gate) applyDatabaseEvent(event readiness.Event) (err error) {
+	if !g.isShardGate() {
+		return g.applyEvent(event)
+	}
+	for _, l := range g.link.members {
+		err = errors.Join(err, l.gate.applyEvent(event))
 	}
 	return err
 }
@@ -150,10 +186,25 @@ func (g *gate) storeAction(event readiness.Event, action readiness.Action) error
 	case readiness.RecordRollback:
 		return g.recordRollback()
 	case readiness.StoreCompletion:
+		if g.isShardGate() && g.link.awaitsCompletion() {
+			return nil
+		}
 		if err := g.database.PutMetadata(store.MetadataEntry{Key: emptyKey}, store.MetadataEntry{Key: copiedKey}); err != nil {
 			return err
 		}
+		// A hub of a new fleet catches up on an empty database, and has lost nothing. Nor has the target of a move.
+		if info := g.database.Info(); !g.database.HasLostData() && g.node.isReceivingHandover(g.database) {
+			if err := g.database.PutMetadata(store.EncodeMetadata(joinTimeKey, time.Now().UnixMilli())); err != nil {
+				return err
+			}
+		} else if g.database.HasLostData() || g.database.NeedsRecovery() && info.DocumentCount+info.DeletedCount > 0 {
+			if err := g.node.startAssignGrants(g.database); err != nil {
+				return err
+			}
+		}
 		return g.database.MarkRecovered()
+	case readiness.StoreOldDisk:
+		return storeOldDisk(g.database, action.IsOld)
 	case readiness.StoreBlock:
 		entry := store.MetadataEntry{Key: blockKey}
 		if action.Reason != "" {
@@ -175,10 +226,11 @@ func (g *gate) recordRollback() error {
 		return err
 	}
 	g.node.logger.Warn("database is older than a peer has seen it; catching up before serving", "database", g.database.Name())
-	g.node.countRollback()
+	g.node.handleRollback()
 	g.link.mutex.Lock()
 	defer g.link.mutex.Unlock()
-	g.link.stored.ReplicaID = g.database.CurrentEpoch().ID
+	// The id must differ between copies of one disk, and from the present one, which may be the epoch's and shared with a clone.
+	g.link.stored.ReplicaID += g.database.CurrentEpoch().ID
 	g.link.markDirtyLocked()
 	return nil
 }

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"sync"
 	"sync/atomic"
+
+	"github.com/portmere/coppice/internal/notify"
 )
 
 // gateRegistry holds the current gate of each database. It is safe for concurrent use, and a
@@ -11,12 +13,13 @@ import (
 type gateRegistry struct {
 	byDatabase atomic.Pointer[map[string]*gate]
 
+	// mutex serializes the updates of byDatabase.
 	mutex   sync.Mutex
-	changed chan struct{}
+	changes notify.Broadcast
 }
 
 func newGateRegistry() *gateRegistry {
-	r := &gateRegistry{changed: make(chan struct{})}
+	r := new(gateRegistry)
 	r.byDatabase.Store(&map[string]*gate{})
 	return r
 }
@@ -44,16 +47,7 @@ func (r *gateRegistry) updateGates(update func(map[string]*gate)) {
 	r.byDatabase.Store(&gates)
 }
 
-func (r *gateRegistry) announceChange() {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	close(r.changed)
-	r.changed = make(chan struct{})
-}
+func (r *gateRegistry) announceChange() { r.changes.Announce() }
 
 // watchChange returns a channel that is closed when a verdict may have changed.
-func (r *gateRegistry) watchChange() <-chan struct{} {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.changed
-}
+func (r *gateRegistry) watchChange() <-chan struct{} { return r.changes.Watch() }

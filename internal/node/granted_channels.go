@@ -67,8 +67,10 @@ func (o *sessionObserver) checkSubscription(peer *protocol.Hello) error {
 		return err
 	}
 	o.session.subscriptionVersion = version
-	if o.isAdditional {
-		o.link.interruptSessions()
+	for _, l := range o.link.members {
+		if o.isAdditional || l != o.link {
+			l.interruptSessions()
+		}
 	}
 	return replicate.ErrSubscriptionChanged
 }

@@ -1,24 +1,28 @@
 package node
 
 import (
+	"fmt"
+	"net/url"
 	"testing"
 	"time"
 
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/objecttest"
 	"github.com/portmere/coppice/test/require"
 )
 
 func TestReportedRollbackAfterALongDowntimeRaisesTheAlarm(t *testing.T) {
+	const retention = 7 * 24 * time.Hour
 	for _, test := range []struct {
 		downtime, timeSinceStart time.Duration
 		expectsAlarm             bool
 	}{
-		{store.OwnEditRetention - 2*time.Hour, time.Hour, false},
-		{store.OwnEditRetention + time.Hour, time.Hour, true},
-		{store.OwnEditRetention + time.Hour, downtimeRetention + time.Hour, false},
+		{retention - 2*time.Hour, time.Hour, false},
+		{retention + time.Hour, time.Hour, true},
+		{retention + time.Hour, downtimeRetention + time.Hour, false},
 	} {
-		options := Options{Store: store.Options{Directory: t.TempDir()}, Role: RoleHub}
+		options := Options{Store: store.Options{Directory: t.TempDir(), Objects: new(objecttest.Server), ObjectRetention: retention}, Role: RoleHub}
 		hub, err := Open(options)
 		require.NoError(t, err)
 		database, err := hub.store.OpenOrCreateDatabase("orders")
@@ -35,7 +39,7 @@ func TestReportedRollbackAfterALongDowntimeRaisesTheAlarm(t *testing.T) {
 		if damage := hub.store.Damage(); damage != nil {
 			t.Errorf("%+v: Damage() = %v before the report, expected nil", test, damage)
 		}
-		require.NoError(t, hub.AcceptRollbackReport(database, epochID, "depot"))
+		require.NoError(t, hub.AcceptRollbackReport(database.WithAccess(store.FullAccess), url.Values{epochParameter: {fmt.Sprintf("%x", epochID)}}))
 		if damage := hub.store.Damage(); (damage != nil) != test.expectsAlarm {
 			t.Errorf("%+v: Damage() = %v after the report", test, damage)
 		}
@@ -48,7 +52,7 @@ func TestDepotDetectsTheRollbackOfAHubAtAnotherAddress(t *testing.T) {
 	depot.SetOnline(false)
 	for index, serverURL := range []string{"https://hub.invalid", "https://replacement.invalid"} {
 		epochs := []protocol.Epoch{{ID: 1, FirstSequence: 1}, {ID: uint64(2 + index), FirstSequence: 5}}
-		depot.getLink("orders").reportHubRollback(serverURL, &protocol.Hello{Role: string(RoleHub), Epochs: epochs})
+		depot.getLink("orders").prepareRollbackReport(serverURL, &protocol.Hello{Role: string(RoleHub), Epochs: epochs})
 	}
 	var epochID uint64
 	if _, err := database.DecodeMetadata(hubRollbackKey, &epochID); err != nil || epochID != 1 {

@@ -5,12 +5,10 @@ import (
 
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/store"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
 type importScenario struct {
-	hasAncestry bool
 	// isImportedByUser imports with a restricted credential, whose ancestry the hub does not apply.
 	// The hub refuses it a pruned path, so the path is pruned after the import.
 	isImportedByUser bool
@@ -40,11 +38,9 @@ func syncReaderAfterImport(t *testing.T, scenario importScenario) {
 		require.NoError(f.t, f.hub.getHandle().ViewMany([]string{"first", "order"}, func(_ int, d *store.Document) (err error) {
 			leaf := d.State.Winner()
 			edit := store.Edit{ID: d.ID, Path: d.BuildPath(leaf.ID), Body: leaf.Body, Channels: leaf.Channels}
-			if scenario.hasAncestry {
-				edit.Routing = d.State.ExportRouting(leaf, func(string) bool { return true })
-				edit.Routing.Ancestry, err = d.ExportAncestry(leaf)
-				require.NoError(f.t, err)
-			}
+			edit.Routing = d.State.ExportRouting(leaf, func(string) bool { return true })
+			edit.Routing.Ancestry, err = d.ExportAncestry(leaf)
+			require.NoError(f.t, err)
 			results, err := second.getDatabase().WithAccess(importer).Write([]store.Edit{edit})
 			require.NoError(f.t, err)
 			return results[0].Err
@@ -62,25 +58,17 @@ func syncReaderAfterImport(t *testing.T, scenario importScenario) {
 }
 
 func TestPartialImportSupersedesTheCopyOfADeviceThatOnlyPulls(t *testing.T) {
-	syncReaderAfterImport(t, importScenario{hasAncestry: true})
-}
-
-// An export of 0.3.0 has no ancestry.
-func TestImportWithoutAncestrySupersedesAPrunedRevision(t *testing.T) {
-	knownbug.ExpectFailure(t, 172, "reader holds generations [31 1]")
 	syncReaderAfterImport(t, importScenario{})
 }
 
 func TestImportByAUserSupersedesTheCopyOfADeviceThatOnlyPulls(t *testing.T) {
-	syncReaderAfterImport(t, importScenario{hasAncestry: true, isImportedByUser: true})
+	syncReaderAfterImport(t, importScenario{isImportedByUser: true})
 }
 
 func TestImportByAUserSupersedesTheCopyOfAReaderBehindANewDepot(t *testing.T) {
-	knownbug.ExpectFailure(t, 172, "reader holds generations [31 1]")
-	syncReaderAfterImport(t, importScenario{hasAncestry: true, isImportedByUser: true, hasNewDepot: true})
+	syncReaderAfterImport(t, importScenario{isImportedByUser: true, hasNewDepot: true})
 }
 
 func TestPartialImportSupersedesTheCopyOfAReaderBehindANewDepot(t *testing.T) {
-	knownbug.ExpectFailure(t, 172, "reader holds generations [31 1]")
-	syncReaderAfterImport(t, importScenario{hasAncestry: true, hasNewDepot: true})
+	syncReaderAfterImport(t, importScenario{hasNewDepot: true})
 }

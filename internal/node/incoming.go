@@ -1,9 +1,11 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"sync/atomic"
 	"time"
@@ -42,6 +44,8 @@ type incomingSession struct {
 	peerVersion string
 	// announcesOnDemand tells that this node's Hello has HasOnDemandNodes.
 	announcesOnDemand bool
+	// announcesHistory is at most as recent as KeepsHistory of that Hello.
+	announcesHistory bool
 	// isFromPeer is set by handleHello for another hub, whose session belongs to this node's link.
 	isFromPeer atomic.Bool
 
@@ -56,6 +60,7 @@ type incomingSession struct {
 	// reverse is set if the client is a peer hub, and notices if it accepts them. Both need link.
 	reverse *peerSession
 	notices *noticeClient
+	witness *witnessSession
 }
 
 // ServeSync runs the accepting side of a session and closes conn. Cancelling ctx ends it.
@@ -72,21 +77,38 @@ func (n *Node) StartSync(ctx context.Context, conn net.Conn, handle *store.Handl
 		return
 	}
 	ctx, cancel := notify.BindContext(ctx, n.supervisor.Lifetime())
+	end := func(err error) {
+		defer n.supervisor.EndTask()
+		cancel(nil)
+		onEnd(err)
+	}
+	go func() {
+		standby := replicate.StandbyOptions{Handle: handle, CheckAvailable: func() error { return n.checkStandby(handle.Database().Name()) }}
+		if firstBytes, err := n.engine.AwaitSession(ctx, conn, standby); err == nil {
+			n.startSession(ctx, cancel, conn, firstBytes, handle, end)
+		} else if errors.Is(err, io.EOF) {
+			end(nil)
+		} else {
+			end(err)
+		}
+	}()
+}
 
+func (n *Node) startSession(ctx context.Context, cancel context.CancelCauseFunc, conn net.Conn, firstBytes []byte, handle *store.Handle, onEnd func(error)) {
 	name := handle.Database().Name()
 	s := &incomingSession{node: n, handle: handle, cancel: cancel, startTime: time.Now(), peerVersion: transport.GetPeerVersion(conn)}
 	s.announcesOnDemand = handle.Database().HasOnDemandNodes()
 	n.mutex.Lock()
+	s.announcesHistory = handle.Database().KeepsHistory()
 	// Both happen under one lock, so that a replacement of s.link ends the session.
 	s.link, n.sessions[s] = n.links[name], struct{}{}
 	n.mutex.Unlock()
 	finish := func(err error) {
-		defer n.supervisor.EndTask()
 		s.finish()
-		cancel(nil)
 		onEnd(err)
 	}
 	options := n.buildSessionOptions(n.addFormerAccess(handle))
+	options.FirstBytes, options.IsPromoted, options.OffersStandby = firstBytes, firstBytes == nil, n.offersStandby(s.link)
 	var err error
 	if options.CompleteChannels, err = n.getCompleteChannels(ctx, handle.Database()); err != nil {
 		finish(errors.Join(err, conn.Close()))
@@ -97,12 +119,12 @@ func (n *Node) StartSync(ctx context.Context, conn net.Conn, handle *store.Handl
 	}
 	unrecoveredSources, _ := handle.Database().UnrecoveredSources()
 	options.MayLackAnyDocument = n.GetVerdict(name).Documents == readiness.ServeHeld
-	options.MayLackDocuments = unrecoveredSources != nil || options.MayLackAnyDocument
+	options.MayLackDocuments = unrecoveredSources != nil || options.MayLackAnyDocument || n.GetVerdict(name).AwaitsWitness
 	options.OnHello, options.OnAcknowledgement, options.OnProgress = s.handleHello, s.handleAcknowledgement, s.handleProgress
 	options.OnSubscribe, options.StartNotices, options.OnUnconfirmedRemovals = s.handleSubscribe, s.startNotices, s.handleUnconfirmedRemovals
+	options.IssueSequenceProof = n.newProofIssuer(handle)
 	n.addReplicas(&options)
 	options.AreAttachmentsPaused = func() bool { return s.isFromPeer.Load() && n.areAttachmentsPaused.Load() }
-	options.Attestor = n.newServerAttestor(&options)
 	if s.link != nil {
 		s.link.mutex.Lock()
 		options.ReplicaID = s.link.stored.ReplicaID
@@ -123,11 +145,20 @@ func (n *Node) StartSync(ctx context.Context, conn net.Conn, handle *store.Handl
 
 func (s *incomingSession) handleHello(peer *protocol.Hello) error {
 	n, database, access := s.node, s.handle.Database(), s.handle.Access()
+	if peer.ReplicaID != 0 && peer.Role != string(RoleTablet) {
+		if err := n.checkServerVersion(database.Name(), peer); err != nil {
+			return err
+		}
+	}
+	if refusal := n.findReplicaRefusal(database.Name(), n.gates.getGates()[database.Name()]); refusal != nil {
+		return &replicate.RefusalError{Code: protocol.CloseNotReady, Reason: newNotReadyError(database.Name(), refusal).Error()}
+	}
 	trusted := access.IsFull()
 	// Hubs are served during recovery, or two empty ones would wait for each other. One whose
 	// credential cannot be judged yet has read access to authDatabase only.
 	isHub := peer.Peer || peer.ReplicaID != 0 && peer.Role == string(RoleHub) && (trusted || access.ReadAll && database.Name() == authDatabase)
-	if err := n.CheckReady(database.Name()); err != nil && !isHub {
+	isWitness := s.isFromServerLink(peer) && n.GetVerdict(database.Name()).AdmitsWitnesses && n.CheckReady(authDatabase) == nil
+	if err := n.CheckReady(database.Name()); err != nil && !isHub && !isWitness {
 		return &replicate.RefusalError{Code: protocol.CloseNotReady, Reason: err.Error()}
 	}
 	// Pushed credentials, like pulled ones, bring a signing key before the revocations of its tokens.
@@ -155,15 +186,22 @@ func (s *incomingSession) handleHello(peer *protocol.Hello) error {
 		role = ""
 	}
 	s.device = n.devices.Connect(database, s.peerName, role, s.peerVersion)
+	if authenticator := n.authenticator.Load(); authenticator != nil && s.peerName != access.Name {
+		if enrolledAt, _, _ := authenticator.GetEnrollment(access.Name); enrolledAt != 0 {
+			s.device.SetCredentialName(access.Name)
+		}
+	}
 	if !trusted && s.device.CountSessions() > maxCredentialSessions {
 		return fmt.Errorf("%w: credential %q has more than %d sync sessions", store.ErrLimitExceeded, access.Name, maxCredentialSessions)
 	}
-	if s.link != nil && peer.Peer {
+	// During a conversion the last hub still calls a gateway its peer. Its acknowledgements prove nothing about a shard.
+	if s.link != nil && peer.Peer && !s.link.isShardLink() {
 		s.reverse = s.link.addPeerSession(s)
 		if !s.reverse.isRetentionAnnounced() {
 			return errReconnect
 		}
 	}
+	s.witness = s.startWitnessSession()
 	return nil
 }
 
@@ -190,6 +228,7 @@ func (s *incomingSession) startNotices(hello *protocol.Hello, send func(*protoco
 		return
 	}
 	client := &noticeClient{access: s.handle.Access(), hello: hello, send: func(notice *protocol.Notice) {
+		s.device.RecordNotice(notice)
 		if err := send(notice); err != nil {
 			s.cancel(err)
 		}
@@ -219,6 +258,7 @@ func (s *incomingSession) handleAcknowledgement(m *protocol.Acknowledgement) {
 		s.reverse.recordAcknowledgement(m)
 	}
 	s.device.RecordAcknowledgement(m.Through)
+	s.witness.recordAcknowledgement()
 }
 
 func (s *incomingSession) handleProgress(progress replicate.Progress) {
@@ -229,6 +269,7 @@ func (s *incomingSession) handleProgress(progress replicate.Progress) {
 	} else {
 		s.device.RecordProgress(progress)
 	}
+	s.witness.recordProgress(&progress.Pull)
 	if !s.hasUploaded && progress.Pull.Settled && progress.Pull.DeferredCount == 0 && s.peer.Sends && s.peer.ReplicaID != 0 {
 		s.hasUploaded = true
 		s.node.endFormerAccess(s.handle)
@@ -237,7 +278,9 @@ func (s *incomingSession) handleProgress(progress replicate.Progress) {
 		s.settledChangeCount = progress.Pull.Changed
 		// The client may have corrected a refused document, and a link that is cut off has no event of its own.
 		if s.link != nil && s.link.relay.hasRefusals() {
-			s.link.updateProgress(func() {})
+			for _, l := range cmp.Or(s.node.getLink(s.link.settings.Database), s.link).members { // A session outlasts replaceServers.
+				l.updateProgress(func() {})
+			}
 		}
 	}
 	if settled && !s.observed {
@@ -251,6 +294,7 @@ func (s *incomingSession) handleProgress(progress replicate.Progress) {
 }
 
 func (s *incomingSession) finish() {
+	s.witness.endUpload(true)
 	if s.reverse != nil {
 		s.link.removePeerSession(s.reverse)
 	}

@@ -38,11 +38,8 @@ func (f *resumeFixture) generateIDs(count, paddingBytes int) []string {
 	return ids
 }
 
-// The hub verifies the attestations of a reassigned document only in its second transfer.
 func TestInterruptedRetryIsNoRefusal(t *testing.T) {
 	runResumeTest(t, func(f *resumeFixture) {
-		f.attestationKeys = map[string]node.AttestationKeys{"hub": hubKeys{}}
-		f.hub.restartFrom(f.hub.disk)
 		f.grants["token"] = store.Access{Name: "tablet", Tier: store.TierDevice, Read: crewChannels, Write: []string{"crew", "second"}}
 		ids := f.generateIDs(600, 0)
 		f.hub.writeMany(ids, "first")

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -21,6 +22,7 @@ import (
 	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/replicate/transport"
+	"github.com/portmere/coppice/internal/shard"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -34,6 +36,9 @@ const (
 
 // link runs the sessions of one database with its configured servers.
 type link struct {
+	*linkSet
+	// shard is the zero value, except on a gateway.
+	shard    shard.Shard
 	node     *Node
 	database *store.Database
 	settings Link
@@ -41,32 +46,26 @@ type link struct {
 	// A depot's authDatabase has a group for each upstream.
 	groups []*serverGroup
 
-	lifetime context.Context
-	stop     context.CancelCauseFunc
-	sessions sync.WaitGroup
 	// syncMutex serializes one-shot syncs.
 	syncMutex chan struct{}
 	// flushMutex orders the writes of the status. It is a channel because it is held during fsync.
 	flushMutex chan struct{}
-	// subscriptionMutex serializes followGrants, which counts its changes in subscriptionVersion.
-	subscriptionMutex   sync.Mutex
-	subscriptionVersion atomic.Uint64
-	startTime           time.Time
-	gate                *gate
-	// signedRevocationTargets is nil except for a depot's authDatabase. It holds the URL of a hub that has answered.
-	signedRevocationTargets chan string
+	startTime  time.Time
+	gate       *gate
+	// exchanges has an element for each server of authDatabase, by URL.
+	exchanges map[string]*statementExchange
 	// connections tells runRenewals that a server has answered, and disconnections tells runEditWakeups that a session has failed.
 	connections, disconnections chan struct{}
-	registration                keyRegistration
-	tokenFallback               atomic.Pointer[tokenFallback]
 	attachments                 attachmentManager
-	relay                       refusalRelay
+	// mayBeUnmerged follows stored.Ledger in a shard link. The store calls it under its own locks.
+	mayBeUnmerged atomic.Pointer[func(id string) bool]
 
 	mutex  sync.Mutex
 	stored storedStatus
 	dirty  bool
 	// replicas is the best that a current session proves. It decides which removals this node confirms.
-	replicas protocol.Replicas
+	replicas   protocol.Replicas
+	secondCopy secondCopyWaits
 	// settledLedger is the ledger as of the latest settled acknowledgement, which has no transient refusal.
 	settledLedger uploads.Ledger
 	peerSessions  map[uint64][]*peerSession // by the peer's epoch; several only until all but one have been superseded
@@ -81,8 +80,8 @@ type serverGroup struct {
 	continuous *serverGroup
 	// wakeups reaches the continuous client. Its channels are nil in the copy.
 	wakeups replicate.Wakeups
-	// hasDeliveredRecords tells that a session has pulled all of authDatabase since the link started.
-	hasDeliveredRecords atomic.Bool
+	// hubRestarts parallels the urls of a depot's upstreams. It wakes runWitnessUploads.
+	hubRestarts []chan struct{}
 
 	connected bool
 	server    string
@@ -113,67 +112,114 @@ func (n *Node) getLink(name string) *link {
 // all the same, stopped, and is restarted until the store works: a node must never look as if
 // it had no link.
 func (n *Node) startLink(database *store.Database, settings Link) error {
+	return n.startSuccessorLink(database, settings, nil)
+}
+
+// replaceServers is startLink for settings that differ from the running ones only in their servers or channels. A depot keeps
+// the clients that the change does not affect. With the same channels, the database keeps serving if it did.
+func (n *Node) replaceServers(database *store.Database, settings Link) error {
+	previous := n.getLink(settings.Database)
+	if previous != nil && (previous.database != database || previous.lifetime.Err() != nil) {
+		previous = nil
+	}
+	return n.startSuccessorLink(database, settings, previous)
+}
+
+// startSuccessorLink continues the service of previous, unless that is nil.
+func (n *Node) startSuccessorLink(database *store.Database, settings Link, previous *link) error {
+	wasServing := previous != nil && previous.gate.getDatabaseVerdict().Reason == "" && slices.Equal(previous.settings.Channels, settings.Channels)
 	n.stopLink(settings.Database)
-	n.httpClient.SetAuthority(settings.Database, slices.Concat(settings.Upstreams, settings.Peers), settings.parseAuthority())
 	if err := n.supervisor.BeginTask(); err != nil {
 		return err
 	}
-	l := &link{node: n, database: database, settings: settings, syncMutex: make(chan struct{}, 1), flushMutex: make(chan struct{}, 1), startTime: time.Now()}
+	set := n.newLinkSet(database, settings)
+	n.httpClient.SetAuthority(settings.Database, slices.Concat(set.assigned.listUpstreams(settings.Upstreams), settings.Peers), settings.parseAuthority())
+	if previous != nil {
+		set.relay = previous.relay
+		defer database.AnnounceReplicaLoss()
+	}
+	first := set.members[0]
+	err := first.restoreSubscription()
+	for _, l := range set.members {
+		if err == nil {
+			err = l.loadStatus(database)
+		}
+	}
+	for _, l := range set.members {
+		l.gate = l.startGate(wasServing)
+	}
+	n.mutex.Lock()
+	n.links[settings.Database] = first
+	n.mutex.Unlock()
+	if err != nil {
+		set.stop(store.ErrUnavailable)
+		for _, l := range set.members {
+			for _, group := range l.groups {
+				l.recordFailure(group, err)
+				l.observeDisconnection(group)
+			}
+		}
+	} else {
+		// A hub that connected earlier has acknowledged to another link, and must do so again.
+		if previous == nil || n.options.Role == RoleHub {
+			n.endIncomingSessions(database)
+		}
+		first.attachments.start()
+		for _, l := range set.members {
+			l.startSessions()
+		}
+	}
+	go first.supervise(err != nil)
+	return err
+}
+
+func (n *Node) newLink(set *linkSet, database *store.Database, settings Link, s shard.Shard) *link {
+	l := &link{linkSet: set, shard: s, node: n, database: database, settings: settings, syncMutex: make(chan struct{}, 1), flushMutex: make(chan struct{}, 1), startTime: time.Now()}
 	l.connections, l.disconnections, l.peerSessions = make(chan struct{}, 1), make(chan struct{}, 1), map[uint64][]*peerSession{}
 	if settings.Database == authDatabase && n.options.Role == RoleDepot {
-		l.signedRevocationTargets = make(chan string, 1)
 		// The first upstream that works may itself be cut off from a revocation that another has.
 		for _, upstream := range settings.Upstreams {
 			l.groups = append(l.groups, newServerGroup([]string{upstream}, false))
 		}
 	} else if len(settings.Upstreams) > 0 {
 		l.groups = append(l.groups, newServerGroup(settings.Upstreams, false))
+		if n.options.Role == RoleDepot {
+			for range settings.Upstreams {
+				l.groups[0].hubRestarts = append(l.groups[0].hubRestarts, make(chan struct{}, 1))
+			}
+		}
 	}
 	for _, peer := range settings.Peers {
 		l.groups = append(l.groups, newServerGroup([]string{peer}, true))
 	}
-	l.attachments.initialize(l)
-	l.lifetime, l.stop = context.WithCancelCause(n.supervisor.Lifetime())
-	err := l.restoreSubscription()
-	if err == nil {
-		err = l.loadStatus(database)
-	}
-	l.gate = l.startGate()
-	n.mutex.Lock()
-	n.links[settings.Database] = l
-	n.mutex.Unlock()
-	if err != nil {
-		l.stop(store.ErrUnavailable)
-		for _, group := range l.groups {
-			l.recordFailure(group, err)
-			l.observeDisconnection(group)
+	if settings.Database == authDatabase {
+		l.exchanges = map[string]*statementExchange{}
+		for _, serverURL := range slices.Concat(settings.Upstreams, settings.Peers) {
+			l.exchanges[serverURL] = &statementExchange{requests: make(chan struct{}, 1)}
 		}
-	} else {
-		// A hub that connected earlier has acknowledged to another link, and must do so again.
-		n.endIncomingSessions(database)
-		l.startSessions()
 	}
-	go l.supervise(err != nil)
-	return err
+	l.attachments.initialize(l)
+	return l
 }
 
 func (l *link) startSessions() {
-	l.attachments.start()
-	if l.signedRevocationTargets != nil {
-		l.sessions.Go(l.runSignedRevocationReturns)
+	for _, serverURL := range slices.Sorted(maps.Keys(l.exchanges)) {
+		l.sessions.Go(func() { l.runExchanges(serverURL) })
 	}
 	if !l.isManual() {
 		for source, group := range l.groups {
 			l.sessions.Go(func() { l.runContinuously(group) })
 			l.sessions.Go(func() { l.runPulls(source) })
+			for index := range group.hubRestarts {
+				l.sessions.Go(func() { l.runWitnessUploads(group, index) })
+			}
 			if l.node.options.Role == RoleTablet && !group.isPeer {
 				l.sessions.Go(func() { l.runEditWakeups(group) })
 				l.sessions.Go(func() { l.runUpstreamRecoveryPulls(group) })
 			}
 		}
-		l.sessions.Go(func() { l.runRenewals(l.connections) })
-		if l.forwardsPendingRevisions() {
-			l.sessions.Go(l.runPendingQueries)
+		if l.isFirstMember() {
+			l.sessions.Go(func() { l.runRenewals(l.connections) })
 		}
 	}
 }
@@ -213,7 +259,7 @@ func (l *link) restart() error {
 	isLost := err == nil && stored == nil && name != authDatabase
 	if isLost && database.NeedsRecovery() {
 		// The settings were in a damaged table.
-		err = storeLink(database, l.settings)
+		err = storeLink(database, l.configured)
 	} else if isLost || errors.Is(err, store.ErrDatabaseNotFound) {
 		n.forgetLink(l)
 		return n.updateAuthLink()
@@ -221,7 +267,7 @@ func (l *link) restart() error {
 	if err != nil {
 		return err
 	}
-	return n.startLink(database, l.settings)
+	return n.startLink(database, l.configured)
 }
 
 func (n *Node) forgetLink(l *link) {
@@ -242,9 +288,11 @@ func (n *Node) stopLink(name string) {
 	}
 	l.stop(errLinkChanged)
 	l.sessions.Wait()
-	l.syncMutex <- struct{}{}
-	<-l.syncMutex
-	l.flushStatus()
+	for _, member := range l.members {
+		member.syncMutex <- struct{}{}
+		<-member.syncMutex
+		member.flushStatus()
+	}
 }
 
 // waitForSuccessor returns the link that has replaced the stopped l, or nil if it was removed.
@@ -276,6 +324,9 @@ func (n *Node) deleteLink(name string) {
 func (l *link) runContinuously(group *serverGroup) {
 	client := l.newClient(group, true, nil)
 	client.Wakeups = group.wakeups
+	client.NewStandbyClient = func(index int) *replicate.Client {
+		return l.newClient(&serverGroup{urls: group.urls[index : index+1], continuous: group}, false, nil)
+	}
 	run := func(ctx context.Context) error { return l.runWithReconnects(ctx, client, group) }
 	err := l.node.supervisor.RunWheneverOnline(l.lifetime, run, func() { l.recordDisconnection(group) })
 	if l.lifetime.Err() == nil {
@@ -285,18 +336,35 @@ func (l *link) runContinuously(group *serverGroup) {
 
 func (l *link) newClient(group *serverGroup, continuous bool, onProgress func(replicate.Progress)) *replicate.Client {
 	n := l.node
+	var isOvertaken func() bool
+	if group.continuous != nil {
+		isOvertaken = l.newOvertakingCheck(group.continuous)
+	}
 	client := n.newClient(l.database, func(server replicate.Server) (replicate.ClientOptions, error) {
 		options := l.prepareSession(group, continuous)
+		options.IsOvertaken = isOvertaken
 		l.recordSession(&options, group, server.Name, onProgress)
 		return options, nil
 	})
 	client.Servers = l.listServers(group.urls)
-	client.OnFailure = func(err error) { l.recordFailure(group, err) }
-	if n.options.Role == RoleTablet {
-		client.MaxBackoff = maxTabletBackoff
+	client.OnFailure = func(err error) {
+		l.recordFailure(group, err)
+		client.MaxBackoff = l.selectMaxBackoff(err)
 	}
+	client.MaxBackoff = l.selectMaxBackoff(nil)
 	l.observeSessions(client, group, group.urls)
 	return client
+}
+
+// newOvertakingCheck returns replicate.ClientOptions.IsOvertaken for a one-shot sync that starts now, beside the sessions of continuous.
+func (l *link) newOvertakingCheck(continuous *serverGroup) func() bool {
+	startSequence, isOvertaken := l.database.AppliedSequence(), false
+	return func() bool {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		isOvertaken = isOvertaken || continuous.connected && l.database.HasOwnEditAfter(startSequence)
+		return isOvertaken
+	}
 }
 
 func (l *link) listServers(urls []string) (servers []replicate.Server) {
@@ -304,8 +372,13 @@ func (l *link) listServers(urls []string) (servers []replicate.Server) {
 		servers = append(servers, replicate.Server{
 			Name: remote.RedactURL(serverURL),
 			Connect: func(ctx context.Context) (transport.Connection, error) {
-				connection, err := l.connectWithAnyToken(ctx, serverURL)
-				return connection.ObserveUpgrade(func(_ net.Conn, err error) error { return explainNotFound(err, serverURL) }), err
+				connection, err := l.node.connect(ctx, serverURL, l.getRemoteName(), l.getToken())
+				return connection.ObserveUpgrade(func(conn net.Conn, err error) error {
+					if err != nil {
+						return explainNotFound(err, serverURL)
+					}
+					return l.followAssignedUpstreams(serverURL, conn)
+				}), err
 			},
 		})
 	}
@@ -333,11 +406,12 @@ func (n *Node) newClient(database *store.Database, prepare func(replicate.Server
 }
 
 func (l *link) prepareSession(group *serverGroup, continuous bool) replicate.ClientOptions {
-	database := l.database
+	database, isIntact := l.database, l.isIntactDepot()
+	isCompleteHub := l.node.options.Role == RoleHub && l.node.GetVerdict(database.Name()).Coverage == nil
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	options := replicate.ClientOptions{
-		Options:    l.node.buildSessionOptions(database.WithAccess(store.FullAccess)),
+		Options:    l.node.buildSessionOptions(database.WithAccess(store.FullAccess).WithShard(l.shard)),
 		Push:       l.settings.Database != authDatabase || l.node.options.Role == RoleHub,
 		Pull:       true,
 		Continuous: continuous, Linked: true,
@@ -349,11 +423,8 @@ func (l *link) prepareSession(group *serverGroup, continuous bool) replicate.Cli
 		PullChannels:      l.settings.Channels,
 		UploadedSequence:  l.stored.UploadedSequence,
 	}
-	options.ReplicaID = l.stored.ReplicaID
+	options.ReplicaID, options.HasCaughtUp = l.stored.ReplicaID, isIntact && !l.stored.LastComplete.IsZero() || isCompleteHub
 	options.OnDemand, options.AreAttachmentsPaused = l.attachments.isOnDemand() && !group.isPeer, l.node.areAttachmentsPaused.Load
-	if !group.isPeer {
-		options.Attestor = clientAttestor{l.node, database}
-	}
 	return options
 }
 
@@ -369,16 +440,16 @@ func (n *Node) Sync(ctx context.Context, database string, onProgress func(replic
 	}
 	authError := n.syncCredentials(ctx, l)
 	for {
-		result, err := l.syncOnce(ctx, onProgress)
+		result, err := l.syncMembers(ctx, onProgress)
 		if err == nil && authError != nil {
 			result.CaughtUp, err = false, authError
 		}
 		if !errors.Is(err, errLinkChanged) {
 			return result, err
 		}
-		// A discard restarts the link with the same settings.
+		// A discard, or an assignment of upstreams, restarts the link with the same settings.
 		next := l.waitForSuccessor(ctx)
-		if next == nil || !reflect.DeepEqual(next.settings, l.settings) {
+		if next == nil || !reflect.DeepEqual(next.configured, l.configured) {
 			return result, err
 		}
 		l = next
@@ -406,9 +477,6 @@ func (l *link) syncOnce(ctx context.Context, onProgress func(replicate.Progress)
 		defer func() { <-l.syncMutex }()
 	case <-ctx.Done():
 		return result, context.Cause(ctx)
-	}
-	if l.forwardsPendingRevisions() {
-		_, _ = l.queryPendingRevisions(ctx, 0) // The session reports an unreachable upstream, and the next sync queries again.
 	}
 	err = l.node.supervisor.RunOnline(ctx, func(ctx context.Context) error {
 		var failures []error

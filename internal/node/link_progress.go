@@ -8,6 +8,7 @@ import (
 	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/replicate"
+	"github.com/portmere/coppice/internal/store"
 )
 
 // peerSession is a session that a peer hub opened. link.mutex guards progress.
@@ -39,7 +40,12 @@ func (l *link) recordSession(options *replicate.ClientOptions, group *serverGrou
 	recorder := &uploadRecorder{link: l, continuous: group.continuous, tracker: &group.tracker}
 	recorder.announcesOnDemand = options.OnDemand || l.database.HasOnDemandNodes()
 	options.OnSubscribe, options.OnAcknowledgement = recorder.recordSubscribe, recorder.recordAcknowledgement
-	options.OnUploaded = recorder.recordUploadedSequence
+	options.OnUploaded, options.OnUploadDropped = recorder.recordUploadedSequence, l.recordDrop
+	options.IsFromServer = func(entry store.Entry) bool {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		return l.stored.Ledger.IsFromServer(entry)
+	}
 	options.OnNotice = func(m *protocol.Notice) {
 		l.mutex.Lock()
 		isDuplicate := recorder.isDuplicateLocked()
@@ -103,6 +109,7 @@ func (l *link) updateProgress(change func()) {
 	change()
 	l.advanceCompletionLocked()
 	l.followReplicasLocked()
+	l.storeCaughtUpLocked()
 	l.markDirtyLocked()
 	for _, sessions := range l.peerSessions {
 		reverse := sessions[len(sessions)-1]
@@ -172,4 +179,5 @@ func (l *link) recordFailure(group *serverGroup, err error) {
 		group.hasLoggedIncompatibility = replicate.IsIncompatible(err)
 	}
 	group.lastError, group.progress.CaughtUp = err, false
+	l.storeCaughtUpLocked()
 }

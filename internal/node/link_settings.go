@@ -29,6 +29,8 @@ type Link struct {
 	Database string `json:"database"`
 	// Upstreams are server URLs, of which the first that works is used.
 	Upstreams []string `json:"upstreams"`
+	// FollowGroups puts the upstreams of the credential's groups before Upstreams, once a server has named them.
+	FollowGroups bool `json:"follow_groups,omitzero"`
 	// Peers are the URLs of other hubs, all of which are used.
 	Peers []string `json:"peers"`
 	// Channels is the subscription. Empty means everything.
@@ -47,7 +49,7 @@ type Link struct {
 	// AttachmentBudgetBytes is the size beyond which OnDemand evicts files. Zero selects the role's default.
 	AttachmentBudgetBytes int64 `json:"attachment_budget_bytes,omitzero"`
 
-	// tokenOwner is set in the link of authDatabase. It names the database whose link it copies.
+	// tokenOwner names the database whose link renews Token, if that is another. In the link of authDatabase, it is the link that it copies.
 	tokenOwner string
 }
 
@@ -82,6 +84,8 @@ func (l Link) normalize() (Link, error) {
 		problem = errors.New("its authority holds no PEM certificate")
 	case len(l.Upstreams)+len(l.Peers) == 0:
 		problem = errors.New("it needs an upstream or a peer")
+	case l.FollowGroups && (l.Token == "" || len(l.Peers) > 0):
+		problem = errors.New("only a link with a token and without peers can follow groups")
 	case l.AttachmentBudgetBytes < 0 || l.AttachmentBudgetBytes > math.MaxInt64/4:
 		problem = fmt.Errorf("the attachment budget of %d bytes is negative or too large", l.AttachmentBudgetBytes)
 	case l.AttachmentBudgetBytes > 0 && !l.OnDemand:
@@ -113,13 +117,27 @@ func (n *Node) lockConfiguration() (unlock func()) {
 func (n *Node) startLinks() error {
 	defer n.lockConfiguration()()
 	for _, settings := range n.options.Links {
-		if err := n.replaceLink(settings, n.storeConfiguredLink); err != nil {
+		var err error
+		if n.isShardedHub() && n.store.ShardLayout().IsSharded(settings.Database) {
+			err = n.shards.startReplicaLinks()
+		} else {
+			err = n.replaceLink(settings, n.storeConfiguredLink)
+		}
+		if err != nil {
 			return err
 		}
 	}
-	for _, name := range n.store.DatabaseNames() {
+	// Only the shard map gives a replica its link.
+	names := slices.DeleteFunc(n.store.DatabaseNames(), func(name string) bool {
+		_, isReplica := n.findOwnShard(name)
+		return isReplica
+	})
+	for _, name := range names {
 		database, err := n.store.Database(name)
 		if err != nil {
+			return err
+		}
+		if err := n.checkUnshardedDatabase(database); err != nil {
 			return err
 		}
 		var settings Link
@@ -140,10 +158,10 @@ func (n *Node) startLinks() error {
 	if err := n.updateAuthLink(); err != nil {
 		return err
 	}
-	for _, name := range n.store.DatabaseNames() {
+	for _, name := range names {
 		// A tablet does not use authDatabase, and must not vouch for it in a directory that becomes a server again.
 		if n.gates.getGates()[name] == nil && (name != authDatabase || n.options.Role != RoleTablet) {
-			if err := n.clearRecovery(name); err != nil {
+			if err := n.resumeUnlinkedDatabase(name); err != nil {
 				return err
 			}
 		}
@@ -154,6 +172,9 @@ func (n *Node) startLinks() error {
 // SetLink creates the database if necessary, stores the link and starts it. Documents outside
 // a narrowed subscription are dropped once upstreams confirm that they keep them.
 func (n *Node) SetLink(settings Link) error {
+	if err := n.checkUnmappedLink(settings.Database); err != nil {
+		return err
+	}
 	defer n.lockConfiguration()()
 	err := n.replaceLink(settings, storeLink)
 	return cmp.Or(err, n.updateAuthLink())
@@ -180,13 +201,22 @@ func (n *Node) replaceLink(settings Link, persist func(*store.Database, Link) er
 	if err != nil {
 		return err
 	}
-	if current := n.getLink(settings.Database); current != nil && current.database == database && reflect.DeepEqual(current.settings, settings) {
-		return nil
+	start := n.startLink
+	if current := n.getLink(settings.Database); current != nil && current.database == database {
+		previous := current.configured
+		if reflect.DeepEqual(previous, settings) {
+			return nil
+		} else if previous.Channels = settings.Channels; reflect.DeepEqual(previous, settings) {
+			start = n.replaceServers
+		}
+	}
+	if err := n.checkShardedLink(database, settings); err != nil {
+		return err
 	}
 	if err := persist(database, settings); err != nil {
 		return err
 	}
-	return n.startLink(database, settings)
+	return start(database, settings)
 }
 
 // storeLink writes nothing if the settings are unchanged.
@@ -215,12 +245,16 @@ func (n *Node) storeConfiguredLink(database *store.Database, settings Link) erro
 // isSingleHub tells whether the database holds everything and has no upstream or peer.
 func (n *Node) isSingleHub(database *store.Database) bool {
 	stored, err := database.GetMetadata(linkKey)
-	return err == nil && stored == nil && n.options.Role == RoleHub && database.Subscription() == nil
+	_, isReplica := n.findOwnShard(database.Name())
+	return err == nil && stored == nil && !isReplica && n.options.Role == RoleHub && database.Subscription() == nil
 }
 
 // RemoveLink stops and forgets the link of a database. The documents and the subscription stay,
 // because the database still holds only those channels.
 func (n *Node) RemoveLink(name string) error {
+	if err := n.checkUnmappedLink(name); err != nil {
+		return err
+	}
 	defer n.lockConfiguration()()
 	database, err := n.store.Database(name)
 	if err != nil {
@@ -234,7 +268,8 @@ func (n *Node) RemoveLink(name string) error {
 	}
 	n.deleteLink(name)
 	n.httpClient.SetAuthority(name, nil, nil)
-	return errors.Join(n.clearRecovery(name), n.updateAuthLink())
+	isHub := func(_ string, record witnessRecord) bool { return record.IsHub }
+	return errors.Join(forgetWitnesses(database, isHub), n.clearRecovery(name), n.updateAuthLink())
 }
 
 // Links returns the links, with their credentials, in order of database name.
@@ -244,7 +279,7 @@ func (n *Node) Links() []Link {
 	var links []Link
 	for _, name := range slices.Sorted(maps.Keys(n.links)) {
 		if name != authDatabase {
-			links = append(links, n.links[name].settings)
+			links = append(links, n.links[name].configured)
 		}
 	}
 	return links

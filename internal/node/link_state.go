@@ -1,7 +1,11 @@
 package node
 
 import (
+	"fmt"
+	"slices"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/portmere/coppice/internal/node/uploads"
 	"github.com/portmere/coppice/internal/protocol"
@@ -9,7 +13,7 @@ import (
 	"github.com/portmere/coppice/internal/store"
 )
 
-const statusKey = store.SyncMetadataPrefix + "status"
+const statusKey = store.SyncStatusKey
 
 // storedStatus is what a link remembers across restarts.
 type storedStatus struct {
@@ -18,7 +22,7 @@ type storedStatus struct {
 	// that a session sends first; Ledger tells what the servers hold.
 	UploadedSequence uint64         `json:"uploaded_sequence"`
 	Ledger           uploads.Ledger `json:"ledger"`
-	// Replicas is the highest that a session has proven. It only selects the states that need an attestation.
+	// Replicas is the highest that a session has proven. It permits no deletion.
 	Replicas protocol.Replicas `json:"replicas"`
 	// Evictable covers the states whose attachments may be evicted, as of the latest session with an upstream.
 	Evictable protocol.Replicas `json:"evictable,omitzero"`
@@ -27,6 +31,8 @@ type storedStatus struct {
 	DeferredCount int                  `json:"set_aside_count"`
 	Unsubscribed  unsubscribedChannels `json:"unsubscribed"`
 	LastComplete  time.Time            `json:"last_complete"`
+	// CaughtUpScope is link.computeScopeHash if the latest sessions of a manual link have caught up, and otherwise 0.
+	CaughtUpScope uint64 `json:"caught_up_scope,omitzero"`
 }
 
 // format1Status adds the members that disk format 1 has in place of a ledger.
@@ -46,7 +52,7 @@ func (s *format1Status) convert() storedStatus {
 
 func (l *link) loadStatus(database *store.Database) error {
 	var stored format1Status
-	if _, err := database.DecodeMetadata(statusKey, &stored); err != nil {
+	if _, err := database.DecodeMetadata(l.shard.QualifyName(statusKey), &stored); err != nil {
 		return err
 	}
 	l.stored = stored.convert()
@@ -57,6 +63,7 @@ func (l *link) loadStatus(database *store.Database) error {
 	if l.stored.ReplicaID != 0 {
 		for _, group := range l.groups {
 			group.completeTime = l.stored.LastComplete
+			group.progress.CaughtUp = l.isManual() && l.stored.CaughtUpScope == l.computeScopeHash() && !database.NeedsRecovery()
 		}
 		l.settledLedger = l.stored.Ledger
 		l.relayRefusals()
@@ -64,7 +71,7 @@ func (l *link) loadStatus(database *store.Database) error {
 	}
 	// The ID must be durable before a peer sees it.
 	l.stored.ReplicaID = database.CurrentEpoch().ID
-	entries := []store.MetadataEntry{store.EncodeMetadata(statusKey, l.stored)}
+	entries := []store.MetadataEntry{store.EncodeMetadata(l.shard.QualifyName(statusKey), l.stored)}
 	if isNewDatabase(database) {
 		entries = append(entries, store.EncodeMetadata(emptyKey, true))
 	}
@@ -87,7 +94,24 @@ func (l *link) flushStatus() {
 		return
 	}
 	l.relayRefusals()
-	if err := l.database.PutMetadata(store.EncodeMetadata(statusKey, stored)); err != nil {
+	if err := l.database.PutMetadata(store.EncodeMetadata(l.shard.QualifyName(statusKey), stored)); err != nil {
 		l.node.logger.Warn("cannot store the sync status", "database", l.settings.Database, "error", err)
+	}
+}
+
+// computeScopeHash identifies the servers and channels with which the link catches up.
+func (l *link) computeScopeHash() uint64 {
+	return xxh3.Hash(fmt.Appendf(nil, "%#v", [][]string{l.settings.Upstreams, l.settings.Peers, l.settings.Channels}))
+}
+
+// storeCaughtUpLocked follows each change of a group's progress. A restart interrupts the session of a continuous link, so that stores 0.
+func (l *link) storeCaughtUpLocked() {
+	var scope uint64
+	if l.isManual() && !slices.ContainsFunc(l.groups, func(group *serverGroup) bool { return !group.progress.CaughtUp }) {
+		scope = l.computeScopeHash()
+	}
+	if scope != l.stored.CaughtUpScope {
+		l.stored.CaughtUpScope = scope
+		l.markDirtyLocked()
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/bubbletest"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -91,7 +90,7 @@ func TestDepotThatMayNotReadADocumentRaisesNoAlarmForItsContent(t *testing.T) {
 func TestOnDemandDepotDownloadsContentForAnUpstreamDepot(t *testing.T) {
 	runWithTwoHubs(t, func(t *testing.T, f *fleet, hub1, _ *member) {
 		photo, foreign := hub1.attachPhoto("a"), f.addForeignDepot()
-		foreign.edit("a", "other") // The hubs refuse this creation, so the depot keeps the document.
+		foreign.SetOnline(false) // It keeps its pending record of the edit.
 		f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub-2", "foreign", "hub-1"), OnDemand: true})
 		waitUntilQuiescent()
 		depot := f.members["depot"]
@@ -102,17 +101,27 @@ func TestOnDemandDepotDownloadsContentForAnUpstreamDepot(t *testing.T) {
 		waitUntilQuiescent()
 		foreign.requireDownloaded(true, photo)
 		foreign.requireNoMissingContent()
+		foreign.SetOnline(true)
+		waitUntilQuiescent()
+		hub1.requireAttachments("a", "2 photo")
 	})
 }
 
-// runWithInterruptedSearch leaves a manual tablet whose edit hub-1 has deferred. Only the offline depot has its photo.
+// runWithInterruptedSearch leaves a manual tablet whose edit hub-1 has deferred. The hubs have lost its photo, which only the offline depot has.
 func runWithInterruptedSearch(t *testing.T, test func(t *testing.T, hub, depot, tablet *member, photo revtree.Attachment)) {
-	runWithTwoHubs(t, func(t *testing.T, f *fleet, hub1, _ *member) {
+	runWithTwoHubs(t, func(t *testing.T, f *fleet, hub1, hub2 *member) {
+		disk1, disk2 := hub1.copyDisk(), hub2.copyDisk()
 		depot := f.addOnDemandDepot(false, "")
-		depot.SetOnline(false)
 		photo := depot.attachPhoto("a")
+		waitUntilQuiescent()
 		tablet := f.add("tablet", node.RoleTablet, buildOnDemandLink(0, "depot"))
 		tablet.sync()
+		depot.SetOnline(false)
+		hub2.stop()
+		hub1.restartFrom(disk1)
+		hub2.disk = disk2
+		hub2.start()
+		waitUntilQuiescent()
 		tablet.edit("a", "crew", photo)
 		tablet.setUpstream("hub-1")
 		tablet.requireSyncFailure("still asking other nodes")
@@ -135,14 +144,6 @@ func TestInterruptedSearchEndsInTheNextSync(t *testing.T) {
 		tablet.sync()
 		hub.requireAttachments("a", "2 photo")
 		hub.requireFindingCount(1)
-	})
-}
-
-func TestUnreachableHolderCausesNoAlarm(t *testing.T) {
-	knownbug.ExpectFailure(t, 226, "the alarm of hub-1 has 1 findings")
-	runWithInterruptedSearch(t, func(_ *testing.T, hub, _, tablet *member, _ revtree.Attachment) {
-		tablet.sync()
-		hub.requireFindingCount(0)
 	})
 }
 

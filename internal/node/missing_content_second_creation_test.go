@@ -6,13 +6,11 @@ import (
 
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/store"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
-// The hubs refuse the depot's creation of an existing id. An on-demand tablet then delivers that leaf without its content.
-func TestSearchAsksTheAuthorOfASecondCreation(t *testing.T) {
-	knownbug.ExpectFailure(t, 318, "the search of hub-1 timed out")
+// The hubs refuse the depot's creation of an existing id. An on-demand tablet then delivers that leaf.
+func TestOnDemandTabletCarriesTheContentOfARefusedCreation(t *testing.T) {
 	runWithTwoHubs(t, func(t *testing.T, f *fleet, hub1, _ *member) {
 		hub1.edit("a", "other")
 		f.mutex.Lock()

@@ -19,6 +19,7 @@ import (
 	"github.com/portmere/coppice/internal/node/devices"
 	"github.com/portmere/coppice/internal/node/readiness"
 	"github.com/portmere/coppice/internal/node/supervisor"
+	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/replicate/transport"
@@ -56,6 +57,9 @@ type Options struct {
 	// Name identifies the node to operators. It defaults to the store's UUID.
 	Name string
 	Role Role
+	// Region selects the replicas that a node with Store.ShardLayout prefers. With that layout, a depot is a gateway.
+	Region string
+	Shards ShardOptions
 	// KeepsStoredRole stops Open from storing Role in a directory that has databases.
 	KeepsStoredRole bool
 	// Links replace the stored links of their databases. Other stored links stay.
@@ -68,16 +72,14 @@ type Options struct {
 	Connect transport.ConnectFunc
 	// Transport replaces the network for every other request.
 	Transport *http.Transport
+	// ProofKey replaces the key of sequence proofs that a hub with an authenticator derives from its identity key.
+	ProofKey []byte
 	// SaveToken keeps the renewed token of a database's link outside the store.
 	SaveToken func(database, token string) error
-	// EarlierTokens are tried if a server lacks the key of a link's token of the same credential.
-	EarlierTokens []string
-	// AttestationKeyPath, if not empty, keeps the registered attestation key outside the store.
-	AttestationKeyPath string
-	// AttestationKeys replaces the authenticator and the links' credentials for attestations.
-	AttestationKeys AttestationKeys
-	Tuning          replicate.Tuning
-	Logger          *slog.Logger
+	Tuning    replicate.Tuning
+	Logger    *slog.Logger
+	// HasFewFreeConnections, if not nil, makes a hub refuse and end standby connections, which must not displace sessions.
+	HasFewFreeConnections func() bool
 	// ObserveSession reports each incoming session when it first settles in both directions.
 	ObserveSession func(replicate.Result)
 }
@@ -101,7 +103,7 @@ type Node struct {
 	// authenticator is nil in a node that accepts no sessions over HTTP.
 	authenticator atomic.Pointer[auth.Authenticator]
 
-	areAttachmentsPaused atomic.Bool
+	areAttachmentsPaused, hasDropReport atomic.Bool
 
 	supervisor   *supervisor.Supervisor
 	replications *adhoc.Manager
@@ -120,12 +122,18 @@ type Node struct {
 	// completeChannels caches completeKey by database name.
 	completeChannels map[string]cachedChannels
 
+	// shards is nil in an unsharded fleet.
+	shards *shardFollower
+	// replicaChanges follows each acknowledgement of an upstream or peer, and each change of their sessions.
+	replicaChanges notify.Broadcast
+	// discardCount grows before and after each discard of a refused document.
+	discardCount atomic.Uint64
+
 	gates    *gateRegistry
 	devices  *devices.Registry
+	reports  *reportRelay
 	flush    chan struct{}
 	counters counters
-
-	attestationSeed attestationSeed
 }
 
 // Open opens the store and starts the stored and the given links.
@@ -186,13 +194,20 @@ func startOnStore(options Options, s *store.Store) (*Node, error) {
 	if err := n.loadDirectoryID(); err != nil {
 		return nil, fmt.Errorf("identify the data directory: %w", err)
 	}
+	var err error
+	if n.shards, err = n.newShardFollower(); err != nil {
+		return nil, err
+	}
+	n.reports = &reportRelay{changes: make(chan struct{}, 1), loaded: make(chan struct{}), cursors: map[string]reportCursor{}}
 	n.devices = devices.NewRegistry(n.requestFlush, n.logger)
+	n.devices.OnReports = n.addOwnReports
 	n.replications = adhoc.NewManager(adhoc.Options{
 		Store: s, Engine: n.engine, Supervisor: n.supervisor, HTTPClient: n.httpClient, Logger: n.logger, InstanceID: n.instanceID,
 		CheckReady: n.CheckReady, DirectoryID: n.directoryID, BuildSessionOptions: n.buildSessionOptions, NewClient: n.newClient, ListRefusedIDs: n.listRefusedIDs,
-		NewAttestor: func(database *store.Database) replicate.Attestor { return clientAttestor{n, database} },
 	})
 	n.supervisor.Go(n.runFlushes)
+	n.supervisor.Go(n.runPendingReviews)
+	n.startHistoryTasks()
 	n.startObjectStorage()
 	if err := errors.Join(n.replications.DeleteExpiredRelays(), n.startLinks()); err != nil {
 		n.stopTasks()
@@ -201,6 +216,9 @@ func startOnStore(options Options, s *store.Store) (*Node, error) {
 	close(n.linksStarted)
 	if options.ManualOnly {
 		return n, nil
+	}
+	if n.shards != nil {
+		n.supervisor.Go(n.shards.run)
 	}
 	if err := n.replications.Resume(); err != nil {
 		n.stopTasks()

@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"maps"
 	"reflect"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/portmere/coppice/internal/node/uploads"
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/replicate"
+	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -22,6 +24,8 @@ const maxNoticeListBytes = 8 << 10
 type refusalRelay struct {
 	mutex   sync.Mutex
 	current relayedRefusals
+	// byShard holds the parts of current, by the index of a shard.
+	byShard map[int]relayedRefusals
 	clients map[*noticeClient]struct{}
 }
 
@@ -167,6 +171,9 @@ func (r *refusalRelay) publish(handle *store.Handle, epoch uint64, ledger upload
 		next.unlistedCount -= newest.UnlistedRefusalCount
 	}
 	for _, entry := range refusals.Listed {
+		if store.IsPendingRecordID(entry.ID) {
+			continue // Its sender learns of it by store.Handle.ListRefusedUploads.
+		}
 		refusal, err := readRelayedRefusal(handle, ledger, entry)
 		if err == nil {
 			next.listed = append(next.listed, refusal)
@@ -176,7 +183,7 @@ func (r *refusalRelay) publish(handle *store.Handle, epoch uint64, ledger upload
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if !reflect.DeepEqual(next, r.current) {
+	if next = r.replacePartLocked(handle.Shard().Index, next); !reflect.DeepEqual(next, r.current) {
 		r.current = next
 		for client := range r.clients {
 			client.sendIfChanged(next)
@@ -185,13 +192,28 @@ func (r *refusalRelay) publish(handle *store.Handle, epoch uint64, ledger upload
 	return nil
 }
 
+// replacePartLocked returns the union of the refusals of all shards. Only hubs refuse for a gateway, so the paths are equal.
+func (r *refusalRelay) replacePartLocked(shardIndex int, part relayedRefusals) relayedRefusals {
+	if r.byShard == nil {
+		r.byShard = map[int]relayedRefusals{}
+	}
+	r.byShard[shardIndex] = part
+	union := relayedRefusals{path: part.path}
+	for _, index := range slices.Sorted(maps.Keys(r.byShard)) {
+		union.listed = append(union.listed, r.byShard[index].listed...)
+		union.unlistedCount += r.byShard[index].unlistedCount
+		union.unlistedPendingCount += r.byShard[index].unlistedPendingCount
+	}
+	return union
+}
+
 func readRelayedRefusal(handle *store.Handle, ledger uploads.Ledger, entry replicate.Deferral) (relayedRefusal, error) {
 	const prefix = "refused by the server's upstream: "
-	refusal := relayedRefusal{Deferral: replicate.Deferral{ID: entry.ID, Reason: prefix + strings.TrimPrefix(entry.Reason, prefix)}}
+	refusal := relayedRefusal{Deferral: replicate.Deferral{ID: entry.ID, Reason: prefix + strings.TrimPrefix(entry.Reason, prefix), Code: entry.Code}}
 	var sequence uint64
 	if err := handle.View(entry.ID, func(document *store.Document) error {
 		sequence = document.Sequence
-		for _, channel := range document.State.ChannelHistory() {
+		for _, channel := range revtree.UnionChannels(document.State.Routing().History, document.State.CurrentChannels()) {
 			refusal.channelHistory = append(refusal.channelHistory, strings.Clone(channel))
 		}
 		return nil
@@ -202,9 +224,9 @@ func readRelayedRefusal(handle *store.Handle, ledger uploads.Ledger, entry repli
 	if len(page.Entries) > 0 && page.Entries[0].ID == entry.ID {
 		refusal.origin = page.Entries[0].Origin
 	}
-	if entry.Reason == replicate.ReasonChangedSinceRefusal || ledger.IsUnanswered(store.Entry{Sequence: sequence, Origin: refusal.origin}) {
-		refusal.Reason = replicate.ReasonChangedSinceRefusal
-	} else if entry.Reason == replicate.ReasonWithheld || entry.Reason == replicate.ReasonUnverified {
+	if entry.Code == protocol.ReasonChangedSinceRefusal || ledger.IsUnanswered(store.Entry{Sequence: sequence, Origin: refusal.origin}) {
+		refusal.Deferral = replicate.NewNoticeEntry(entry.ID, protocol.ReasonChangedSinceRefusal)
+	} else if entry.Code == protocol.ReasonWithheld || entry.Code == protocol.ReasonUnverified {
 		refusal.Reason = entry.Reason
 	}
 	return refusal, err

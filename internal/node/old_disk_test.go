@@ -35,6 +35,25 @@ func TestOldDiskIsDetectedAfterManyOfflineStarts(t *testing.T) {
 	})
 }
 
+// The original and its clone share a replica id, which is the id of the original's current epoch.
+func TestLaterStateOfACloneStartsOneRecoveryOfTheOriginal(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
+		f := newFleet(t)
+		f.add("hub", node.RoleHub, node.Link{})
+		original, clone := f.addTablet("original", "crew", "hub"), f.addTablet("clone", "crew", "hub")
+		original.sync()
+		clone.restartFrom(original.copyDisk())
+		clone.edit("order", "other") // The original stays empty, so no upload of its own replaces what the hub has seen.
+		clone.sync()
+		for range 3 {
+			original.sync()
+		}
+		if rollbackCount := original.Statistics().Rollbacks; rollbackCount != 1 {
+			t.Errorf("Rollbacks = %d, expected 1", rollbackCount)
+		}
+	})
+}
+
 func TestOnlyHubOnAVolumeSnapshotDeniesNoLostDocument(t *testing.T) {
 	knownbug.ExpectFailure(t, 34, "document not found")
 	bubbletest.Run(t, func(t *testing.T) {
@@ -51,7 +70,6 @@ func TestOnlyHubOnAVolumeSnapshotDeniesNoLostDocument(t *testing.T) {
 }
 
 func TestOldBackupOfTheOnlyHubGetsADroppedEditBack(t *testing.T) {
-	knownbug.ExpectFailure(t, 24, "hub holds generations [1]")
 	bubbletest.Run(t, func(t *testing.T) {
 		f := newFleet(t)
 		hub := f.add("hub", node.RoleHub, node.Link{})
@@ -62,7 +80,7 @@ func TestOldBackupOfTheOnlyHubGetsADroppedEditBack(t *testing.T) {
 		tablet.edit("order", "archive")
 		tablet.sync()
 		tablet.sync()
-		time.Sleep(store.OwnEditRetention + time.Hour)
+		time.Sleep(365 * 24 * time.Hour)
 		tablet.sync()
 		hub.restartFrom(backup)
 		tablet.sync()

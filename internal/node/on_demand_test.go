@@ -52,7 +52,11 @@ func (f *fleet) dialAttachmentServer(_ context.Context, _, address string) (net.
 			onRequest()
 		}
 		recorder := httptest.NewRecorder()
-		if !strings.HasSuffix(request.URL.Path, "/_attachment") {
+		if strings.HasSuffix(request.URL.Path, "/_rollback_report") {
+			if target.AcceptRollbackReport(database.WithAccess(access), request.URL.Query()) != nil {
+				recorder.WriteHeader(http.StatusForbidden)
+			}
+		} else if !strings.HasSuffix(request.URL.Path, "/_attachment") {
 			recorder.WriteHeader(http.StatusNotFound)
 		} else if err := target.ServeAttachment(context.Background(), recorder, request.URL.Query(), database.WithAccess(access)); errors.Is(err, node.ErrAttachmentsPaused) {
 			recorder.WriteHeader(http.StatusServiceUnavailable)

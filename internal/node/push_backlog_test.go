@@ -20,7 +20,7 @@ func TestPushReturnsBehindATruncatedList(t *testing.T) {
 		require.NoError(t, err)
 		actual := f.hub.listDigests()
 		for id, digest := range expected {
-			if actual[id] != digest {
+			if !actual[id].matches(digest) {
 				t.Fatalf("the hub has the digest %x of %s, expected %x", actual[id], id, digest)
 			}
 		}

@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 
 	"github.com/portmere/coppice/internal/node/readiness"
 	"github.com/portmere/coppice/internal/notify"
@@ -16,7 +14,9 @@ import (
 // GetVerdict returns what a database may answer. That of auth.DatabaseName covers credentials.
 func (n *Node) GetVerdict(name string) *readiness.Verdict {
 	g := n.gates.getGates()[name]
-	if g == nil {
+	if refusal := n.findReplicaRefusal(name, g); refusal != nil {
+		return refusal
+	} else if g == nil {
 		return &readiness.Ready
 	}
 	// A repaired database is open before its gate has restarted.
@@ -25,8 +25,12 @@ func (n *Node) GetVerdict(name string) *readiness.Verdict {
 			config := readiness.Config{Role: n.options.Role, HoldsCredentials: name == authDatabase, IsRecovering: true, ServerCounts: []int{1}}
 			return new(readiness.New(config).Verdict())
 		}
+		// The next gate would not hear of a session that reports to g.
+		verdict := *g.getDatabaseVerdict()
+		verdict.AdmitsWitnesses = false
+		return &verdict
 	}
-	return g.verdict.Load()
+	return g.getDatabaseVerdict()
 }
 
 func newNotReadyError(database string, verdict *readiness.Verdict) error {
@@ -39,7 +43,10 @@ func newNotReadyError(database string, verdict *readiness.Verdict) error {
 func (n *Node) CheckReady(database string) error {
 	names := []string{authDatabase, database}
 	if database == "" {
-		names = slices.Sorted(maps.Keys(n.gates.getGates()))
+		var err error
+		if names, err = n.listServedDatabases(); err != nil {
+			return cmp.Or(n.CheckReady(authDatabase), err)
+		}
 	}
 	for _, name := range names {
 		if verdict := n.GetVerdict(name); verdict.Documents.AwaitsCatchUp() || database == "" && !verdict.IsUp {
@@ -82,12 +89,13 @@ func (n *Node) CheckUp() error {
 	if err := n.store.CheckAvailable(); err != nil {
 		return err
 	}
-	for _, name := range slices.Sorted(maps.Keys(n.gates.getGates())) {
+	names, err := n.listServedDatabases()
+	for _, name := range names {
 		if verdict := n.GetVerdict(name); !verdict.IsUp {
 			return newNotReadyError(name, verdict)
 		}
 	}
-	return nil
+	return err
 }
 
 // WatchReadiness returns a channel that is closed when the readiness of any database may have changed.
@@ -131,9 +139,15 @@ func (n *Node) OverrideRecovery(name string) error {
 	if errors.Is(err, store.ErrDatabaseNotFound) {
 		return err
 	}
+	if database, openErr := n.store.Database(name); openErr == nil {
+		err = errors.Join(err, n.startAssignGrants(database))
+	}
 	for _, gated := range []string{name, authDatabase} {
 		if g := n.gates.getGates()[gated]; g != nil {
-			err = errors.Join(err, g.applyEvent(readiness.Overridden{}))
+			if g.verdict.Load().AwaitsWitness {
+				err = errors.Join(err, n.forgetAbsentWitnesses(g.database))
+			}
+			err = errors.Join(err, g.applyDatabaseEvent(readiness.Overridden{}))
 		}
 	}
 	return err
@@ -155,6 +169,9 @@ func (n *Node) clearRecovery(name string) error {
 	n.logger.Warn("serving a database that may be old or empty", "database", name)
 	for _, source := range sources {
 		err = errors.Join(err, database.RetainUnrecovered(source, nil))
+	}
+	if database.HasLostData() {
+		err = errors.Join(err, n.startAssignGrants(database))
 	}
 	defer n.gates.announceChange()
 	return errors.Join(err, database.MarkRecovered())

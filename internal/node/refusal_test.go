@@ -28,7 +28,7 @@ func (m *member) deleteWinner(id string) {
 func (m *member) requireHistory(id string, expected ...string) {
 	m.fleet.t.Helper()
 	require.NoError(m.fleet.t, m.getHandle().View(id, func(d *store.Document) error {
-		if actual := d.State.ChannelHistory(); !slices.Equal(actual, expected) {
+		if actual := d.State.Routing().History; !slices.Equal(actual, expected) {
 			m.fleet.t.Errorf("%s has the channel history %q of %q, expected %q", m.name, actual, id, expected)
 		}
 		return nil
@@ -55,19 +55,6 @@ func TestSupersededUngrantedChannelBlocksNothingAndGrantsNothing(t *testing.T) {
 			for _, prefix := range []string{"", "new-"} {
 				tablet.edit(prefix+"corrected", "crew")
 				tablet.deleteWinner(prefix + "deleted")
-			}
-			if upstream == "depot" {
-				// Only a hub can tell that the new tombstone is no other crew's. The depot accepts the rest.
-				_, err = tablet.Sync(t.Context(), databaseName, nil)
-				require.ErrorIs(t, err, node.ErrIncomplete)
-				if refused := tablet.getStatus().Refused; len(refused) != 1 || refused[0].ID != "new-deleted" {
-					t.Fatalf("Refused = %+v, expected only new-deleted", refused)
-				}
-				waitUntilQuiescent()
-				for _, id := range []string{"corrected", "deleted", "new-corrected"} {
-					hub.requireGenerations(id, generations[id])
-				}
-				require.NoError(t, tablet.SetLink(node.Link{Database: databaseName, Upstreams: buildURLs("depot", "hub"), Channels: []string{"crew"}, Token: "crew", Manual: true}))
 			}
 			tablet.sync()
 			waitUntilQuiescent()

@@ -12,16 +12,11 @@ import (
 	"github.com/portmere/coppice/test/require"
 )
 
-// restoredHubKeys lacks the key of every attestation that it verifies.
-type restoredHubKeys struct{ hubKeys }
-
-func (restoredHubKeys) VerifyAttestation(string, []byte) (auth.Attestation, store.Access, error) {
-	return auth.Attestation{}, store.Access{}, auth.ErrUnauthorized
-}
-
 func TestAdHocPushCopiesAHiddenEditThatARestoredHubRefuses(t *testing.T) {
 	f := newFleet(t)
-	hub, tablet := f.addAttestedTablet()
+	f.grants["token"] = store.Access{Name: "tablet", Tier: store.TierDevice, Read: []string{"crew"}, Write: []string{"crew"}}
+	hub := f.add("hub", node.RoleHub, node.Link{})
+	tablet := f.add("tablet", node.RoleTablet, node.Link{Upstreams: buildURLs("hub"), Channels: []string{"crew"}, Token: "token", Manual: true})
 	hub.edit("order", "unassigned")
 	backup := hub.copyDisk()
 	hub.edit("order", "crew")
@@ -32,7 +27,6 @@ func TestAdHocPushCopiesAHiddenEditThatARestoredHubRefuses(t *testing.T) {
 	tablet.sync()
 	tablet.requireHidden("order", true)
 
-	f.attestationKeys["hub"] = restoredHubKeys{}
 	hub.restartFrom(backup)
 	tablet.requireIncompleteSync()
 	tablet.requireBacklog(1, 1)

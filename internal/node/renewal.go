@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -31,19 +32,16 @@ func (l *link) getTokenOwner() *link {
 	return l
 }
 
-// getToken returns getLatestToken, unless a server has accepted only an earlier one.
-func (l *link) getToken() string {
-	latest := l.getLatestToken()
-	if owner := l.getTokenOwner(); owner != nil {
-		if fallback := owner.tokenFallback.Load(); fallback != nil && fallback.rejected == latest {
-			return fallback.accepted
-		}
+// getTokenDatabase returns the database whose configured link has the token of l.
+func (l *link) getTokenDatabase() string {
+	if l.settings.Database == authDatabase {
+		return cmp.Or(l.settings.tokenOwner, l.node.store.ShardLayout().Database)
 	}
-	return latest
+	return l.settings.Database
 }
 
-// getLatestToken returns the latest token of the link's credential.
-func (l *link) getLatestToken() string {
+// getToken returns the latest token of the link's credential.
+func (l *link) getToken() string {
 	if owner := l.getTokenOwner(); owner != nil && l.settings.Token != "" {
 		if stored, err := owner.database.GetMetadata(renewedTokenKey); err == nil && stored != nil && auth.IsRenewalOf(string(stored), l.settings.Token) {
 			return string(stored)
@@ -56,15 +54,12 @@ func (l *link) getLatestToken() string {
 // a device may be online only briefly, and periodically, because a session may last for months.
 func (l *link) runRenewals(connections <-chan struct{}) {
 	for {
-		renewalTime, isToken := auth.GetRenewalTime(l.findSigningToken())
-		if !isToken || l.settings.Database == authDatabase {
+		renewalTime, isToken := auth.GetRenewalTime(l.getToken())
+		if !isToken || l.settings.tokenOwner != "" {
 			return
 		}
 		// Once the renewal is overdue, the interval doubles with each failure.
 		interval := min(max(time.Until(renewalTime).Abs(), minRenewalInterval), maxRenewalInterval)
-		if delay := time.Duration(l.registration.retryDelay.Load()); delay > 0 {
-			interval = min(interval, delay)
-		}
 		select {
 		case <-time.After(interval):
 		case <-connections:
@@ -78,15 +73,12 @@ func (l *link) runRenewals(connections <-chan struct{}) {
 // renewTokenIfDue logs a failure and changes nothing: the old token is valid until it expires.
 func (l *link) renewTokenIfDue(ctx context.Context) {
 	defer l.saveToken()
-	token := l.findSigningToken()
+	token := l.getToken()
 	renewalTime, isToken := auth.GetRenewalTime(token)
-	if !isToken || l.settings.Database == authDatabase {
+	if !isToken || l.settings.tokenOwner != "" {
 		return
 	}
-	// A hub that registers keys renews a token without the private key that d3e9d77 put into it.
-	hasObsoleteKey := l.registerKeyIfDue(ctx, token) && auth.NewAttestationSigner(token, nil) != nil
-	// A token in a URL is not renewed.
-	if l.settings.Token == "" || !hasObsoleteKey && l.node.httpClient.Clock.EstimateTime().Before(renewalTime) {
+	if l.node.httpClient.Clock.EstimateTime().Before(renewalTime) {
 		return
 	}
 	renewed, err := l.requestRenewal(ctx, token)
@@ -96,7 +88,7 @@ func (l *link) renewTokenIfDue(ctx context.Context) {
 		}
 	}
 	if err == nil {
-		err = l.database.PutMetadata(store.MetadataEntry{Key: renewedTokenKey, Value: []byte(renewed)}, l.encodeEarlierTokens(token))
+		err = l.database.PutMetadata(store.MetadataEntry{Key: renewedTokenKey, Value: []byte(renewed)})
 	}
 	if err == nil {
 		l.node.logger.Info("renewed the token", "database", l.settings.Database)
@@ -120,8 +112,8 @@ func (l *link) renewOwnToken(ctx context.Context, token string, renewalTime time
 // requestPeerTokenRenewals checks the tokens of a hub's peer links at once. Such a token has aged without
 // a renewal if the hub was stopped, or had no peer.
 func (n *Node) requestPeerTokenRenewals() {
-	for _, settings := range n.Links() {
-		if l := n.getLink(settings.Database); l != nil && len(settings.Peers) > 0 {
+	for _, l := range n.listLinks() {
+		if len(l.settings.Peers) > 0 {
 			notify.Send(l.connections)
 		}
 	}
@@ -130,8 +122,8 @@ func (n *Node) requestPeerTokenRenewals() {
 // saveToken runs after every check for a renewal, so it repeats an attempt that failed or crashed.
 func (l *link) saveToken() {
 	save := l.node.options.SaveToken
-	if token := l.getLatestToken(); save != nil && token != l.settings.Token {
-		if err := save(l.settings.Database, token); err != nil {
+	if token := l.getToken(); save != nil && token != l.settings.Token {
+		if err := save(l.getTokenDatabase(), token); err != nil {
 			l.node.logger.Warn("the renewed token is only in the data directory, and is lost with it", "database", l.settings.Database, "error", err)
 		}
 	}

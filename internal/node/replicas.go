@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/portmere/coppice/internal/node/gateway"
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
@@ -30,6 +31,9 @@ type replicaTracker struct {
 	epoch uint64
 	// pending is the oldest candidate that is newer than proven. A busy hub never confirms the newest one.
 	proven, pending replicaCandidate
+	backups         backupTracker
+	// acknowledged is what the server itself holds, as of its latest complete acknowledgement.
+	acknowledged protocol.Replicas
 	// deferredIDs accumulates the parts of a list that a resumed session gets in ranges, for one Through and DeferredCount.
 	deferredIDs                    map[string]bool
 	deferredThrough, deferredCount uint64
@@ -72,6 +76,10 @@ func (t *replicaTracker) advance(isLocalFullReplica bool, peer *protocol.Hello, 
 	// Before the end of the feed, a document that has changed again was not offered in any state.
 	if deferredIDs, isComplete := t.listDeferred(m); isComplete && (m.FeedComplete || m.Settled) {
 		newest := replicaCandidate{protocol.Replicas{Sequence: m.Through, Excluded: deferredIDs}, report.StoredSequence}
+		t.acknowledged = newest.replicas.Exclude(report.Replicas.Excluded)
+		if report.Replicas.IsSingleCopy && m.Report != nil {
+			t.backups.addCandidate(newest)
+		}
 		if isConfirmed(&newest) {
 			t.proven, t.pending = newest, replicaCandidate{}
 		} else if t.pending.replicas.Sequence == 0 {
@@ -82,7 +90,7 @@ func (t *replicaTracker) advance(isLocalFullReplica bool, peer *protocol.Hello, 
 		return protocol.Replicas{}
 	}
 	replicas := t.proven.replicas.Exclude(report.Replicas.Excluded)
-	replicas.IsSingleCopy = report.Replicas.IsSingleCopy
+	replicas.IsSingleCopy, replicas.BackupSequence = report.Replicas.IsSingleCopy, t.backups.translate(report.Replicas.BackupSequence, &replicas)
 	return replicas
 }
 
@@ -97,12 +105,18 @@ func (r *uploadRecorder) recordReplicas(m *protocol.Acknowledgement) {
 	m = r.completeDeferredLocked(m)
 	previous := r.replicas
 	r.replicas = r.tracker.advance(isFullReplica(l.node.options.Role, l.settings.Channels), r.peer, m)
-	current := r.replicas
+	current, acknowledged := r.replicas, r.tracker.acknowledged
 	if current.Sequence >= l.stored.Replicas.Sequence {
 		l.stored.Replicas = current
 	}
 	l.followReplicasLocked()
 	l.mutex.Unlock()
+	isHub := isFullReplica(Role(r.peer.Role), r.peer.HeldChannels)
+	if err := l.database.EndUnuploadedMarkers(func(id string, sequence uint64) bool {
+		return l.shard.Contains(id) && (current.Covers(id, sequence) || isHub && acknowledged.Covers(id, sequence))
+	}); err != nil {
+		l.node.logger.Warn("cannot store which attachments a hub holds", "database", l.settings.Database, "error", err)
+	}
 	// Most exclusions are of documents in transfer, whose states no earlier report has covered.
 	if slices.ContainsFunc(current.Excluded, func(id string) bool {
 		if !previous.Covers(id, 1) {
@@ -161,15 +175,19 @@ func (l *link) followReplicasLocked() {
 	var current protocol.Replicas
 	for _, r := range l.listSessionsLocked() {
 		isBetter := cmp.Or(cmp.Compare(r.replicas.Sequence, current.Sequence), len(current.Excluded)-len(r.replicas.Excluded)) > 0
-		if isBetter && r.isRetentionAnnounced() {
+		if isBetter && r.isRetentionAnnounced() && l.node.isConfirmingPeer(l.database, r.peer.Name) {
 			current = r.replicas
 		}
 	}
-	if current.Sequence < l.replicas.Sequence || current.IsSingleCopy && !l.replicas.IsSingleCopy {
+	if l.isShardLink() {
+		l.publishState(func(state *gateway.State) { state.Replicas = current }, nil)
+	}
+	if current.Sequence < l.replicas.Sequence || current.IsSingleCopy && !l.replicas.IsSingleCopy || current.BackupSequence != l.replicas.BackupSequence {
 		l.database.AnnounceReplicaLoss()
 	}
 	l.replicas = current
 	l.attachments.followReplicasLocked()
+	l.node.replicaChanges.Announce()
 }
 
 // getReplicas tells how much of database the hubs hold now.
@@ -178,17 +196,18 @@ func (n *Node) getReplicas(database *store.Database) protocol.Replicas {
 		if l.lifetime.Err() != nil {
 			return protocol.Replicas{}
 		}
+		if l.isShardLink() {
+			return l.combined.Load().Replicas
+		}
 		return l.replicas
 	})
 	if isFullReplica(n.options.Role, database.Subscription()) {
 		return replicas.Exclude(database.ListDamagedDocuments(protocol.MaxExclusions))
 	}
+	if ids := database.ListUnconfirmedForwards(replicas.Covers); len(ids) > 0 {
+		return replicas.Exclude(ids)
+	}
 	return replicas
-}
-
-// getHighestReplicas tells how much of database the hubs have held at some time. It permits no deletion.
-func (n *Node) getHighestReplicas(database *store.Database) protocol.Replicas {
-	return n.readReplicas(database, func(l *link) protocol.Replicas { return l.stored.Replicas })
 }
 
 // readReplicas calls read under the mutex of the link of database, if it has one.
@@ -199,7 +218,7 @@ func (n *Node) readReplicas(database *store.Database, read func(*link) protocol.
 		return read(l)
 	}
 	if n.isSingleHub(database) {
-		return protocol.Replicas{Sequence: math.MaxUint64, IsSingleCopy: true}
+		return protocol.Replicas{Sequence: math.MaxUint64, IsSingleCopy: true, BackupSequence: database.GetBackupSequence()}
 	}
 	return protocol.Replicas{}
 }

@@ -82,7 +82,7 @@ func newTestLink(t *testing.T, role Role) *link {
 	t.Cleanup(func() { require.NoError(t, n.Close()) })
 	database, err := n.store.CreateDatabase("orders")
 	require.NoError(t, err)
-	l := &link{node: n, database: database}
+	l := &link{linkSet: new(linkSet), node: n, database: database}
 	l.attachments.initialize(l)
 	return l
 }

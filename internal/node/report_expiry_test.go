@@ -13,6 +13,7 @@ import (
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/disktest"
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -81,32 +82,54 @@ func TestDownloadRenewsNoWithdrawnReportOfAManualTablet(t *testing.T) {
 	})
 }
 
+// An evictionCase describes how a manual tablet uploads a photo, before it needs that space.
+type evictionCase struct {
+	isHubReplaced, isCreation bool
+	syncCount                 int
+	readDelay                 time.Duration
+}
+
+func (test evictionCase) runTest(t *testing.T) {
+	runWithTwoHubs(t, func(t *testing.T, f *fleet, hub1, hub2 *member) {
+		f.readDelay.Store(int64(test.readDelay))
+		tablet := f.add("tablet", node.RoleTablet, buildOnDemandLink(0, "hub-1"))
+		disk := disktest.NewFS(tablet.disk, 64<<20)
+		tablet.reopen(disk, "")
+		if !test.isCreation {
+			hub1.edit("a", "crew")
+			tablet.sync()
+		}
+		info, release, err := tablet.getDatabase().PutBlob(bytes.NewReader(bytes.Repeat([]byte("p"), 16<<20)))
+		require.NoError(t, err)
+		photo := revtree.Attachment{Name: "photo", ContentType: "image/jpeg", Length: info.Length, SHA256: info.SHA256, MD5: info.MD5}
+		tablet.edit("a", "crew", photo)
+		release()
+		for range test.syncCount {
+			waitUntilQuiescent()
+			tablet.sync()
+		}
+		if test.isHubReplaced {
+			hub2.stop()
+			hub1.restartFrom(vfs.NewCrashableMem())
+		}
+		disk.Fill(25 << 20)
+		if _, release, err = tablet.getDatabase().PutBlob(bytes.NewReader(bytes.Repeat([]byte("v"), 14<<20))); err == nil {
+			release()
+		}
+		tablet.requireDownloaded(test.isHubReplaced, photo)
+	})
+}
+
 func TestManualTabletEvictsForSpaceOnlyOnAConfirmedReport(t *testing.T) {
 	for _, isHubReplaced := range []bool{false, true} {
-		t.Run(fmt.Sprint("isHubReplaced=", isHubReplaced), func(t *testing.T) {
-			runWithTwoHubs(t, func(t *testing.T, f *fleet, hub1, hub2 *member) {
-				tablet := f.add("tablet", node.RoleTablet, buildOnDemandLink(0, "hub-1"))
-				disk := disktest.NewFS(tablet.disk, 64<<20)
-				tablet.reopen(disk, "")
-				info, release, err := tablet.getDatabase().PutBlob(bytes.NewReader(bytes.Repeat([]byte("p"), 16<<20)))
-				require.NoError(t, err)
-				photo := revtree.Attachment{Name: "photo", ContentType: "image/jpeg", Length: info.Length, SHA256: info.SHA256, MD5: info.MD5}
-				tablet.edit("a", "crew", photo)
-				release()
-				for range 2 {
-					waitUntilQuiescent()
-					tablet.sync()
-				}
-				if isHubReplaced {
-					hub2.stop()
-					hub1.restartFrom(vfs.NewCrashableMem())
-				}
-				disk.Fill(25 << 20)
-				if _, release, err = tablet.getDatabase().PutBlob(bytes.NewReader(bytes.Repeat([]byte("v"), 14<<20))); err == nil {
-					release()
-				}
-				tablet.requireDownloaded(isHubReplaced, photo)
-			})
-		})
+		// A creation may need the third sync (bug 500).
+		for _, test := range []evictionCase{{isHubReplaced: isHubReplaced, syncCount: 2}, {isHubReplaced: isHubReplaced, isCreation: true, syncCount: 3}} {
+			t.Run(fmt.Sprintf("%+v", test), test.runTest)
+		}
 	}
+}
+
+func TestManualTabletEvictsThePhotoOfItsCreationAfterTwoSyncs(t *testing.T) {
+	knownbug.ExpectFailure(t, 500, "tablet has the content of photo 0: true, expected false")
+	evictionCase{isCreation: true, syncCount: 2, readDelay: time.Millisecond}.runTest(t)
 }

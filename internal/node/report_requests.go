@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"io"
 	"net/http"
 	"net/url"
 	"slices"
@@ -104,11 +103,7 @@ func (l *link) requestReport(ctx context.Context, server string, query url.Value
 		if err != nil {
 			return err
 		}
-		defer response.Body.Close()
-		if response.StatusCode != http.StatusOK {
-			return remote.ReadStatusError(response)
-		}
-		return json.UnmarshalRead(io.LimitReader(response.Body, maxReportBytes), &report)
+		return remote.DecodeReply(response, maxReportBytes, &report)
 	})
 	return report, err
 }

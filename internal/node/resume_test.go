@@ -126,19 +126,33 @@ func (f *resumeFixture) writeBranches(m *member, count, bodyBytes, pathLength in
 	f.writeEdits(m, edits...)
 }
 
-func (m *member) listDigests() map[string]revtree.Digest {
+// stateDigests has no routing digest while a request is unanswered: a sync does not wait for the assignment of what it has pushed.
+type stateDigests struct{ tree, routing revtree.Digest }
+
+func (d stateDigests) matches(other stateDigests) bool {
+	return d.tree == other.tree && (d.routing == other.routing || d.routing == 0 || other.routing == 0)
+}
+
+func (m *member) listDigests() map[string]stateDigests {
 	page, err := m.getHandle().Scan(store.ScanOptions{Cursors: []store.Cursor{{Channel: "crew"}}})
 	require.NoError(m.fleet.t, err)
-	digests := make(map[string]revtree.Digest)
+	digests := make(map[string]stateDigests)
 	for _, entry := range page.Entries {
-		digests[entry.ID] = entry.Digest
+		require.NoError(m.fleet.t, m.getHandle().View(entry.ID, func(d *store.Document) error {
+			digest := stateDigests{tree: d.State.TreeDigest()}
+			if len(d.State.Routing().Requests) == 0 {
+				digest.routing = d.State.RoutingDigest()
+			}
+			digests[entry.ID] = digest
+			return nil
+		}))
 	}
 	return digests
 }
 
 func (f *resumeFixture) requireConverged() {
 	f.t.Helper()
-	if hub, tablet := f.hub.listDigests(), f.tablet.listDigests(); !maps.Equal(hub, tablet) {
+	if hub, tablet := f.hub.listDigests(), f.tablet.listDigests(); !maps.EqualFunc(hub, tablet, stateDigests.matches) {
 		f.t.Fatalf("the hub's %d states differ from the tablet's %d", len(hub), len(tablet))
 	}
 }
@@ -342,7 +356,11 @@ func TestProgressFollowsTheWorkAcrossConnections(t *testing.T) {
 					f.t.Fatalf("Percent() = %d after %d%% of the bytes", percent, expected)
 				}
 			}
-			if done, total := result.Pull.Done+result.Push.Done, result.Pull.Total+result.Push.Total; done != total || done > 301 || done < 250 {
+			direction := result.Pull
+			if source == f.tablet { // Its pull then has the assignments of the pushed documents.
+				direction = result.Push
+			}
+			if done, total := direction.Done, direction.Total; done != total || done > 301 || done < 250 {
 				f.t.Errorf("%d of %d documents are done, expected about 301 of 301", done, total)
 			}
 		})

@@ -32,8 +32,8 @@ func TestResumedSessionCompressesDeltasInLargeBatches(t *testing.T) {
 			f.requireConverged()
 		}
 		f.t.Logf("bytes: %d", byteCounts)
-		// IDs and small segments cost 1.5 times the bytes. Batches of 16 KiB cost 2.2 times.
-		if maxBytes := byteCounts[0] * 3 / 2; byteCounts[1] > maxBytes {
+		// IDs and small segments cost 14 bytes for each document. Batches of 16 KiB cost several times that.
+		if maxBytes := byteCounts[0] + 15*changedCount; byteCounts[1] > maxBytes {
 			f.t.Errorf("the catch-up took %d bytes after a reset, expected at most %d", byteCounts[1], maxBytes)
 		}
 	})

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"errors"
+	"fmt"
 
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/remote"
@@ -21,20 +22,15 @@ func (n *Node) DescribeCredential() string {
 	return ""
 }
 
-// isUnrevokedPeer tells whether the source is a peer for authDatabase whose last name is not known to be revoked.
-func (o *sessionObserver) isUnrevokedPeer() bool {
-	if !o.isPeer || o.link.settings.Database != authDatabase {
-		return false
-	}
-	name, err := o.link.database.GetMetadata(peerNamePrefix + remote.RedactURL(o.urls[0]))
-	return err != nil || name == nil || auth.CheckNotRevoked(o.link.database, string(name)) == nil
-}
-
 // checkPeerCredential fails if the server is a revoked peer, or a revoked source of credentials. It reads
 // authDatabase only if that has changed.
 func (o *sessionObserver) checkPeerCredential() error {
 	if !o.isPeer && o.link.settings.Database != authDatabase {
 		return nil
+	}
+	// A hub that has become a gateway stays among the configured peers of its successors.
+	if o.isPeer && o.session.hasHello && !o.session.delivery.IsHub && o.link.node.isShardedHub() {
+		return fmt.Errorf("the peer %q is not a hub", o.session.delivery.Server)
 	}
 	records, err := o.link.node.store.Database(authDatabase)
 	if errors.Is(err, store.ErrDatabaseNotFound) {

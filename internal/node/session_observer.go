@@ -15,7 +15,6 @@ import (
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/replicate"
-	"github.com/portmere/coppice/internal/replicate/transport"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -33,6 +32,8 @@ type sessionObserver struct {
 	// only channels which the credential may not read.
 	partialServers  map[string]bool
 	lacksOnlyGrants bool
+	// hubEpochID is that of the latest Hello to a depot's authDatabase.
+	hubEpochID uint64
 
 	session observedSession
 }
@@ -63,13 +64,12 @@ func (l *link) observeSessions(client *replicate.Client, group *serverGroup, url
 		link: l, source: slices.Index(l.groups, cmp.Or(group.continuous, group)), isAdditional: group.continuous != nil, isPeer: group.isPeer,
 		partialServers: make(map[string]bool), urls: urls,
 	}
-	for index, server := range client.Servers {
-		client.Servers[index].Connect = func(ctx context.Context) (transport.Connection, error) {
-			connection, err := server.Connect(ctx)
-			return connection.ObserveUpgrade(func(conn net.Conn, err error) error {
-				o.session.serverURL, o.session.conn = urls[index], conn
-				return err
-			}), err
+	for index := range client.Servers {
+		client.Servers[index].OnUpgrade = func(conn net.Conn, err error) {
+			o.session.serverURL, o.session.conn = urls[index], conn
+			if remote.GetStatusCode(err) != 0 {
+				l.requestExchange(urls[index], false)
+			}
 		}
 	}
 	prepare, onFailure := client.Prepare, client.OnFailure
@@ -77,6 +77,7 @@ func (l *link) observeSessions(client *replicate.Client, group *serverGroup, url
 		options, err := prepare(server)
 		o.session = observedSession{delivery: readiness.Delivered{Source: o.source, IsContinuous: options.Continuous, IsShared: options.Peer}}
 		o.session.subscriptionVersion = l.subscriptionVersion.Load()
+		options.OnSequenceProof = l.storeProof
 		onHello, onProgress := options.OnHello, options.OnProgress
 		options.OnHello = func(peer *protocol.Hello) error {
 			if err := o.observeHello(peer); err != nil || onHello == nil {
@@ -100,8 +101,10 @@ func (l *link) observeSessions(client *replicate.Client, group *serverGroup, url
 	}
 	client.OnFailure = func(err error) {
 		onFailure(err)
+		if index := slices.Index(urls, o.session.serverURL); o.session.delivery.IsHub && index >= 0 && index < len(group.hubRestarts) {
+			notify.Send(group.hubRestarts[index])
+		}
 		l.gate.reportEvent(o.describeFailure(err))
-		l.requestReturnAfterRefusal(urls[0], err) // Each group of a depot's authDatabase has one server.
 	}
 	client.OnRoundEnd = func(isPartial bool) {
 		l.gate.reportEvent(readiness.RoundEnded{Source: o.source, IsPartial: isPartial, IsExhausted: o.isExhausted()})
@@ -118,10 +121,14 @@ func (l *link) checkRecovery() error {
 
 func (o *sessionObserver) observeHello(peer *protocol.Hello) error {
 	l, delivery := o.link, &o.session.delivery
+	if err := l.node.checkServerVersion(l.settings.Database, peer); err != nil {
+		return err
+	}
 	delivery.Server, delivery.Coverage = peer.Name, (*readiness.Coverage)(peer.Coverage)
 	o.session.unrecoveredHashes = peer.UnrecoveredHashes
 	delivery.IsHub, o.session.hasHello = peer.Role == string(RoleHub), true
 	if err := o.checkPeerCredential(); err != nil {
+		l.requestExchange(o.session.serverURL, false)
 		return err
 	}
 	if err := o.checkSubscription(peer); err != nil {
@@ -132,21 +139,30 @@ func (o *sessionObserver) observeHello(peer *protocol.Hello) error {
 			return err
 		}
 	}
-	if l.signedRevocationTargets != nil && peer.Role == string(RoleHub) {
-		l.requestSignedRevocationReturn(o.session.serverURL)
+	if peer.Role == string(RoleHub) {
+		l.requestExchange(o.session.serverURL, true)
+		if epochID := peer.GetCurrentEpochID(); l.settings.Database == authDatabase && l.node.options.Role == RoleDepot && epochID != o.hubEpochID && !o.isAdditional {
+			o.hubEpochID = epochID
+			l.node.wakeLinksToHub(o.session.serverURL)
+		}
 	}
-	defer l.reportHubRollback(o.session.serverURL, peer) // Its reads must not delay the gate.
-	_ = l.database.NoteContact()                         // A node on a full disk must sync.
+	l.node.reportPeer(peer)
+	l.node.recordWitness(l.database, peer.Name, peer)
+	_ = l.database.NoteContact() // A node on a full disk must sync.
 	evidence := l.collectEvidence(peer)
 	missingChannels := replicate.FindMissingChannels(l.settings.Channels, peer)
 	o.partialServers[o.session.serverURL] = len(missingChannels) > 0
 	o.lacksOnlyGrants = len(missingChannels) > 0 && (o.lacksOnlyGrants || peer.SentChannels != nil &&
 		!slices.ContainsFunc(missingChannels, func(channel string) bool { return slices.Contains(peer.SentChannels, channel) }))
 	// A server that lacks a channel cannot tell that this database is complete.
-	if o.isAdditional || len(missingChannels) > 0 {
-		return l.gate.applyEvent(evidence)
+	var event readiness.Event = evidence
+	if !o.isAdditional && len(missingChannels) == 0 {
+		event = readiness.Answered{Source: o.source, Evidence: evidence}
 	}
-	return l.gate.applyEvent(readiness.Answered{Source: o.source, Evidence: evidence})
+	if err := l.gate.applyEvent(event); err != nil {
+		return err
+	}
+	return l.reportBeforeUpload(o.session.serverURL, peer)
 }
 
 // isExhausted tells that no server can supply the channels that the partial ones lack.
@@ -156,7 +172,10 @@ func (o *sessionObserver) isExhausted() bool {
 
 func (l *link) collectEvidence(peer *protocol.Hello) readiness.Evidence {
 	info := l.database.Info()
-	return readiness.Evidence{IsRolledBack: peer.RolledBack, DocumentCount: peer.DocumentCount, LocalDocumentCount: info.DocumentCount + info.DeletedCount}
+	return readiness.Evidence{
+		IsRolledBack: peer.RolledBack, LacksLinkKey: l.settings.Database == authDatabase && auth.LacksSigningKey(l.database, l.getToken()),
+		DocumentCount: peer.DocumentCount, LocalDocumentCount: info.DocumentCount + info.DeletedCount,
+	}
 }
 
 func (n *Node) reportDiskRollback(ctx context.Context) error {
@@ -174,6 +193,7 @@ func (n *Node) reportDiskRollback(ctx context.Context) error {
 func (o *sessionObserver) observeProgress(progress replicate.Progress) {
 	l, session, pull := o.link, &o.session, &progress.Pull
 	if o.checkPeerCredential() != nil {
+		l.requestExchange(session.serverURL, false)
 		_ = session.conn.Close() // The next Hello reports the cause.
 		return
 	}
@@ -200,12 +220,8 @@ func (o *sessionObserver) observeProgress(progress replicate.Progress) {
 		return
 	}
 	session.hasDelivered, session.delivery.Unapplied = true, unapplied
-	if err := l.completeBackfill(); err != nil {
+	if err := l.completeBackfill(session.subscriptionVersion); err != nil {
 		l.node.logger.Warn("cannot store the end of the backfill", "database", l.settings.Database, "error", err)
-	}
-	if l.settings.Database == authDatabase && unapplied == "" {
-		l.groups[o.source].hasDeliveredRecords.Store(true)
-		l.node.supersedeLostUsers()
 	}
 	delivery := session.delivery
 	// Like a shared delivery, one that precedes the copy ends no recovery, and the gate pulls again.
@@ -238,9 +254,6 @@ func (o *sessionObserver) describeFailure(err error) readiness.Failed {
 		failure.Reason = "a peer lacks the key of this node's credential"
 	case isResponse && (response.Kind == "unauthorized" || response.Kind == "forbidden"):
 		failure.Cause, failure.Reason = readiness.CauseDenied, fmt.Sprintf("a server rejects this node's credential: %.400s", response.Reason)
-		if errors.Is(auth.ClassifyRejection(err), auth.ErrRevoked) && o.isUnrevokedPeer() {
-			failure.Cause = readiness.CauseRevoked
-		}
 	case isResponse && response.Kind == "service_unavailable":
 		failure.Cause, failure.Reason = readiness.CauseUnavailable, "a server cannot authenticate this node yet"
 	case o.isPeer && replicate.IsSelfSync(err):
@@ -267,14 +280,13 @@ func isConnectionReset(err error) bool {
 // without a link is. That must not make this hub refuse the whole fleet.
 func (o *sessionObserver) isPeerMissingKey(response *remote.StatusError) bool {
 	l := o.link
-	return o.isPeer && l.settings.Database == authDatabase && auth.IsServerMissingKey(l.database, l.getToken(), response.Reason)
+	return o.isPeer && l.settings.Database == authDatabase && response.Code == remote.CodeKeyUnknown && auth.HasValidSigningKey(l.database, l.getToken())
 }
 
 // lacksSpace tells whether entry was deferred because the disk is full. A tablet does not wait for
 // an attachment that may never fit.
 func (o *sessionObserver) lacksSpace(entry replicate.Deferral) bool {
-	cause := replicate.ParseDeferralCause(entry.Reason)
-	return cause == replicate.DeferredDiskFull || cause == replicate.DeferredAttachmentSpace && o.link.node.options.Role != RoleTablet
+	return entry.Code == protocol.ReasonDiskFull || entry.Code == protocol.ReasonAttachmentSpace && o.link.node.options.Role != RoleTablet
 }
 
 func (l *link) observeDisconnection(group *serverGroup) {

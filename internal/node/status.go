@@ -43,21 +43,60 @@ type SyncStatus struct {
 	// LastFailure holds the errors of LastError.
 	LastFailure error             `json:"-"`
 	Attachments *AttachmentStatus `json:"attachments,omitzero"`
+	// AwaitingBackupCount counts the hidden documents that this node drops once a backup of the only hub holds them.
+	AwaitingBackupCount int `json:"awaiting_backup_count,omitzero"`
 	// NotReady is the reason why clients are refused, if they are.
 	NotReady string `json:"not_ready,omitempty"`
 }
 
 // SyncStatus describes the link of a database. Its cost grows with the changes since the last upload.
 func (n *Node) SyncStatus(name string) (SyncStatus, error) {
+	if n.IsRouted(name) {
+		return n.joinReplicaStatuses(name)
+	}
 	database, err := n.store.Database(name)
 	if err != nil {
 		return SyncStatus{}, err
 	}
+	status, err := n.buildSyncStatus(database)
+	status.Refused = nameRecordDocuments(database, status.Refused)
+	return status, err
+}
+
+// buildSyncStatus lists a refused pending record by its storage id.
+func (n *Node) buildSyncStatus(database *store.Database) (SyncStatus, error) {
+	name := database.Name()
 	l := n.getLink(name)
 	if l == nil {
 		return SyncStatus{}, fmt.Errorf("%w: %q", ErrNoLink, name)
 	}
-	status := SyncStatus{Database: name, Online: n.IsOnline(), CaughtUp: true}
+	status, err := l.buildStatus(database)
+	for _, member := range l.members[1:] {
+		memberStatus, memberError := member.buildStatus(database)
+		status.addShard(memberStatus)
+		err = errors.Join(err, memberError)
+	}
+	return status, err
+}
+
+// addShard extends the status of a gateway by that of another link. The first link that is behind describes the session.
+func (s *SyncStatus) addShard(other SyncStatus) {
+	if s.CaughtUp && !other.CaughtUp {
+		s.Server, s.Progress = other.Server, other.Progress
+	}
+	s.Connected, s.CaughtUp = s.Connected && other.Connected, s.CaughtUp && other.CaughtUp
+	s.Percent, s.Lag, s.PendingEdits = min(s.Percent, other.Percent), max(s.Lag, other.Lag), s.PendingEdits+other.PendingEdits
+	s.Refused, s.RefusedCount = slices.Concat(s.Refused, other.Refused), s.RefusedCount+other.RefusedCount
+	s.Deferred, s.DeferredCount = slices.Concat(s.Deferred, other.Deferred), s.DeferredCount+other.DeferredCount
+	s.LastError, s.LastFailure = cmp.Or(s.LastError, other.LastError), cmp.Or(s.LastFailure, other.LastFailure)
+	if other.LastComplete.Before(s.LastComplete) {
+		s.LastComplete = other.LastComplete
+	}
+}
+
+func (l *link) buildStatus(database *store.Database) (SyncStatus, error) {
+	n, name := l.node, database.Name()
+	status := SyncStatus{Database: name, Online: n.IsOnline(), CaughtUp: true, AwaitingBackupCount: database.CountRetainedDocuments()}
 	if err := n.CheckReady(name); err != nil {
 		status.NotReady = err.Error()
 	} else if cause := n.buildUnrecoveredPolicy(database).Cause; cause != nil {
@@ -84,7 +123,7 @@ func (n *Node) SyncStatus(name string) (SyncStatus, error) {
 	l.mutex.Unlock()
 	status.LastError = strings.Join(failures, "; ")
 	status.LastComplete, status.Deferred, status.DeferredCount = stored.LastComplete, stored.Deferred, stored.DeferredCount
-	backlog, err := stored.Ledger.AddDiscards(stored.Deferred).MeasureBacklog(database.WithAccess(store.FullAccess).WithHidden(), nil)
+	backlog, err := stored.Ledger.AddDiscards(stored.Deferred).MeasureBacklog(database.WithAccess(store.FullAccess).WithHidden().WithShard(l.shard), nil)
 	status.PendingEdits, status.Refused, status.RefusedCount = backlog.Count, backlog.Refusals.Listed, backlog.Refusals.Count()
 	var hasNewGrant bool
 	status.UnsubscribedChannels, hasNewGrant = stored.Unsubscribed.list(l.settings.Channels)
@@ -120,11 +159,19 @@ func (n *Node) GetUploadStatus(name, id string) (uploads.DocumentStatus, error) 
 	}
 	var ledger uploads.Ledger
 	if l := n.getLink(name); l != nil {
+		l = l.findMember(id)
 		l.mutex.Lock()
 		ledger = l.stored.Ledger.AddDiscards(l.stored.Deferred)
 		l.mutex.Unlock()
 	}
-	return ledger.GetDocumentStatus(database.WithAccess(store.FullAccess).WithHidden(), id)
+	handle := database.WithAccess(store.FullAccess).WithHidden()
+	// A creation that another one has displaced is the node's own record.
+	for _, record := range database.ListPendingRecordsOf(id) {
+		if status, err := ledger.GetDocumentStatus(handle, record.GetStorageID()); len(record.Senders) == 0 && err == nil && status.State != uploads.StateUploaded {
+			return status, nil
+		}
+	}
+	return ledger.GetDocumentStatus(handle, id)
 }
 
 // checkNotices adds to the result of a sync what the server's notice reported.

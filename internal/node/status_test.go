@@ -58,6 +58,8 @@ func TestPendingEditsAfterUpstreamLosesData(t *testing.T) {
 					tablet.edit(fmt.Sprint("early-", i), "a")
 				}
 				tablet.sync()
+				tablet.sync() // It receives the assignments.
+				tablet.sync()
 				waitUntilQuiescent() // The hub saves its checkpoint lazily, and copyDisk omits unsynced bytes.
 				backup := hub.copyDisk()
 				tablet.editMany("a", 300)
@@ -171,7 +173,7 @@ func TestRefusalDoesNotCirculate(t *testing.T) {
 	bubbletest.Run(t, func(t *testing.T) {
 		f := newFleet(t)
 		a := []string{"a"}
-		first, second := f.addSubscriber("first", node.RoleDepot, "second", a, []string{"b"}), f.addSubscriber("second", node.RoleDepot, "first", []string{"b"}, nil)
+		first, second := f.addSubscriber("first", node.RoleDepot, "second", a, []string{}), f.addSubscriber("second", node.RoleDepot, "first", []string{"b"}, nil)
 		first.edit("order", "a")
 		waitUntilQuiescent()
 		first.requireBacklog(1, 1)
@@ -494,5 +496,21 @@ func TestHubRefusalReachesCloneOfRelayingDepot(t *testing.T) {
 		waitUntilQuiescent()
 		source.requireBacklog(1, 1)
 		clone.requireBacklog(1, 1)
+	})
+}
+
+func TestManualTabletStaysCaughtUpAcrossARestart(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		f.add("hub", node.RoleHub, node.Link{})
+		tablet := f.addTablet("tablet", "a", "hub")
+		tablet.sync()
+		for _, expected := range []bool{true, false} {
+			waitUntilQuiescent()
+			tablet.restartFrom(tablet.disk)
+			if status, err := tablet.SyncStatus(databaseName); err != nil || status.CaughtUp != expected {
+				t.Errorf("status = %+v, %v, expected CaughtUp %t", status, err, expected)
+			}
+			tablet.edit("order", "a")
+		}
 	})
 }

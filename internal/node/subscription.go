@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/portmere/coppice/internal/node/gateway"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -12,7 +13,7 @@ import (
 // completeKey lists the channels that a database holds completely, while others of its
 // subscription are being backfilled. A client believes removals only from a server that holds
 // its channels completely, so this list shrinks before the subscription does, and grows after
-// the backfill. Either change ends the incoming sessions, which announced the previous list.
+// the backfill. Either change ends the incoming sessions that it affects.
 const completeKey = "link/complete"
 
 var errComparisonsChanged = errors.New("the channels that the server holds have changed")
@@ -24,8 +25,9 @@ func readCompleteChannels(database *store.Database) (channels []string, err erro
 }
 
 type cachedChannels struct {
-	epoch    uint64
-	channels []string
+	// epoch is 0 if nothing is cached. version counts the invalidations.
+	epoch, version uint64
+	channels       []string
 }
 
 // getCompleteChannels is readCompleteChannels for the session with ctx, which is in Node.sessions.
@@ -40,9 +42,9 @@ func (n *Node) getCompleteChannels(ctx context.Context, database *store.Database
 	channels, err := readCompleteChannels(database)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	// A change since the read has either cancelled ctx or will delete the entry.
-	if err == nil && ctx.Err() == nil {
-		n.completeChannels[database.Name()] = cachedChannels{epoch, channels}
+	// A change since the read has either raised the version or will do so.
+	if err == nil && ctx.Err() == nil && n.completeChannels[database.Name()].version == cached.version {
+		n.completeChannels[database.Name()] = cachedChannels{epoch, cached.version, channels}
 	}
 	return channels, err
 }
@@ -74,7 +76,7 @@ func (n *Node) applySubscription(database *store.Database, channels []string) er
 	if err := database.PutMetadata(store.EncodeMetadata(completeKey, complete)); err != nil {
 		return err
 	}
-	n.endIncomingSessions(database)
+	n.endAffectedSessions(database, previous, channels)
 	if previous == nil || channels == nil || slices.ContainsFunc(previous, isRemoved) {
 		if err := replicate.DeleteSubscriptionCheckpoints(database); err != nil {
 			return err
@@ -84,7 +86,11 @@ func (n *Node) applySubscription(database *store.Database, channels []string) er
 }
 
 // completeBackfill follows a pull of the whole subscription from a server that vouched for it.
-func (l *link) completeBackfill() error {
+// version is the subscriptionVersion of that pull.
+func (l *link) completeBackfill(version uint64) error {
+	if l.isShardLink() && l.publishState(func(state *gateway.State) { state.BackfillVersion = version + 1 }, nil).BackfillVersion <= l.subscriptionVersion.Load() {
+		return nil
+	}
 	complete, err := readCompleteChannels(l.database)
 	if err != nil || complete == nil {
 		return err
@@ -92,16 +98,31 @@ func (l *link) completeBackfill() error {
 	if err := l.database.PutMetadata(store.MetadataEntry{Key: completeKey}); err != nil {
 		return err
 	}
-	l.node.endIncomingSessions(l.database)
+	l.node.endAffectedSessions(l.database, complete, l.database.Subscription())
 	return nil
 }
 
 func (n *Node) endIncomingSessions(database *store.Database) {
+	n.endAffectedSessions(database, nil, nil)
+}
+
+// endAffectedSessions ends the incoming sessions that may read a channel which only one of two lists has. A Hello names only
+// readable channels, so that of any other session stays true. If either list is nil, it ends every session.
+func (n *Node) endAffectedSessions(database *store.Database, previous, current []string) {
+	isChanged := map[string]bool{}
+	for _, channels := range [][]string{previous, current} {
+		for _, channel := range slices.Compact(slices.Sorted(slices.Values(channels))) {
+			isChanged[channel] = !isChanged[channel]
+		}
+	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	delete(n.completeChannels, database.Name())
+	n.completeChannels[database.Name()] = cachedChannels{version: n.completeChannels[database.Name()].version + 1}
 	for s := range n.sessions {
-		if s.handle.Database() == database {
+		if s.handle.Database() != database {
+			continue
+		}
+		if access := s.handle.Access(); previous == nil || current == nil || access.ReadAll || slices.ContainsFunc(access.Read, func(channel string) bool { return isChanged[channel] }) {
 			s.cancel(errComparisonsChanged)
 		}
 	}

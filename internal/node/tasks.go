@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -15,11 +14,8 @@ import (
 
 // Tasks lists the running replications, and the links that are continuous or syncing now.
 func (n *Node) Tasks() []tasks.Task {
-	n.mutex.Lock()
-	links := slices.Collect(maps.Values(n.links))
-	n.mutex.Unlock()
 	list := n.replications.ListTasks()
-	for _, l := range links {
+	for _, l := range n.listLinks() {
 		if l.settings.Database != authDatabase {
 			list = append(list, l.listTasks()...)
 		}

@@ -42,13 +42,15 @@ func (o *sessionObserver) recordUnrecovered(pull *replicate.Direction, hasEveryC
 			failedIDs = append(failedIDs, entry.ID)
 		}
 	}
+	// Each link of a gateway has one source.
+	ownSource := o.source + l.shard.Index
 	var err error
 	if isRecovering {
-		err = l.database.AddUnrecovered(o.source, failedIDs)
+		err = l.database.AddUnrecovered(ownSource, failedIDs)
 	}
 	for _, source := range sources {
 		// The first source stands in for one that the link no longer has.
-		if hasEveryChannel && isWholeList && (source == o.source || o.source == 0 && source >= len(l.groups)) {
+		if hasEveryChannel && isWholeList && (source == ownSource || ownSource == 0 && source >= len(l.groups)*len(l.members)) {
 			err = errors.Join(err, l.database.RetainUnrecovered(source, deferredIDs))
 			l.node.gates.announceChange()
 		}
@@ -61,9 +63,14 @@ func (o *sessionObserver) recordUnrecovered(pull *replicate.Direction, hasEveryC
 // that the server lacks. It forgets each once a server that does not lack it has delivered everything.
 func (o *sessionObserver) recordUpstreamUnrecovered(pull *replicate.Direction, hasEveryChannel bool) error {
 	database, announced := o.link.database, o.session.unrecoveredHashes
+	if o.link.isShardLink() && len(announced)+len(database.GetUpstreamUnrecovered()) > 0 {
+		o.link.gateMutex <- struct{}{}
+		defer func() { <-o.link.gateMutex }()
+	}
 	stored := database.GetUpstreamUnrecovered()
 	switch {
 	case len(announced) > 0 && o.link.gate.verdict.Load().RefusesAbsence:
+		o.link.combineLackingHashes(nil, false)
 		defer o.link.node.gates.announceChange()
 		return database.SetUpstreamUnrecovered(slices.Concat(stored, announced))
 	case len(stored) == 0 || !hasEveryChannel:
@@ -76,6 +83,11 @@ func (o *sessionObserver) recordUpstreamUnrecovered(pull *replicate.Direction, h
 		for _, entry := range deferred {
 			lacking = append(lacking, xxh3.HashString(entry.ID))
 		}
+		lacking, isKnown := o.link.combineLackingHashes(lacking, true)
+		if !isKnown {
+			return nil
+		}
+		defer o.link.node.gates.announceChange()
 		// After an error, as on a full disk, the documents stay refused until the next progress.
 		_ = database.SetUpstreamUnrecovered(slices.DeleteFunc(lacking, func(hash uint64) bool {
 			_, isStored := slices.BinarySearch(stored, hash)
@@ -125,6 +137,12 @@ func (l *link) scheduleUnrecoveredPull(source int) <-chan time.Time {
 // buildUnrecoveredPolicy returns a policy without a Cause if the database awaits no document.
 func (n *Node) buildUnrecoveredPolicy(database *store.Database) store.StaleReadPolicy {
 	sources, hasLostState := database.UnrecoveredSources()
+	if database.AreUpstreamListingsIncomplete() {
+		return store.StaleReadPolicy{
+			Cause:           fmt.Errorf("%w: at the last sync, the upstream of database %q had not recovered every document of its channels", ErrNotReady, database.Name()),
+			RefusesListings: true, AllowsCreation: true,
+		}
+	}
 	if sources == nil {
 		return store.StaleReadPolicy{}
 	}

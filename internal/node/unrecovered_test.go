@@ -14,7 +14,6 @@ import (
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/bubbletest"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -306,16 +305,30 @@ func TestEmptyTabletDeniesNoDocumentThatItsServerCannotList(t *testing.T) {
 }
 
 func TestEmptyTabletRefusesListingsBehindAnIncompleteServer(t *testing.T) {
-	knownbug.ExpectFailure(t, 32, "expected node is not ready")
-	bubbletest.Run(t, func(t *testing.T) {
-		link := node.Link{Database: databaseName, Upstreams: buildURLs("depot"), Channels: []string{"crew"}, Manual: true}
-		_, tablet := restoreBehindIncompleteDepot(newFleet(t), link)
-		tablet.restartFrom(vfs.NewCrashableMem(), link)
-		tablet.sync()
-		handle, err := tablet.OpenClientHandle(tablet.getDatabase(), store.FullAccess)
-		require.NoError(t, err)
-		require.ErrorIs(t, handle.CheckListing(), node.ErrNotReady)
-	})
+	for channel, expected := range map[string]error{"crew": node.ErrNotReady, "other": nil} {
+		bubbletest.Run(t, func(t *testing.T) {
+			link := node.Link{Database: databaseName, Upstreams: buildURLs("depot"), Channels: []string{"crew"}, Manual: true}
+			depot, tablet := restoreBehindIncompleteDepot(newFleet(t), link)
+			depot.restartFrom(depot.copyDisk())
+			depot.SetAttachmentsPaused(true)
+			checkListing := func() error {
+				handle, err := tablet.OpenClientHandle(tablet.getDatabase(), store.FullAccess)
+				require.NoError(t, err)
+				return handle.CheckListing()
+			}
+			link.Channels = []string{channel}
+			tablet.restartFrom(vfs.NewCrashableMem(), link)
+			tablet.sync()
+			require.ErrorIs(t, checkListing(), expected)
+			tablet.edit("new", channel)
+			require.NoError(t, tablet.readAsClient("new"))
+
+			depot.SetAttachmentsPaused(false)
+			depot.sync()
+			tablet.sync()
+			require.NoError(t, checkListing())
+		})
+	}
 }
 
 func TestUnrecoveredDocumentDoesNotReturnToItsFormerCrew(t *testing.T) {

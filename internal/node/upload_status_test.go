@@ -48,6 +48,7 @@ func TestCorrectedEditIsPendingBehindACutOffDepot(t *testing.T) {
 		waitUntilQuiescent()
 		tablet.requireUploadState("order", uploads.StatePending)
 		tablet.requireBacklog(1, 0)
+		f.setGrant("depot", channels, channels) // The depot has issued the creation, which no later move undoes.
 		depot.reconnect()
 		tablet.requireUploadState("order", uploads.StateUploaded)
 		hub.requireGenerations("order", 2)

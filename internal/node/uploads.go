@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/portmere/coppice/internal/node/gateway"
 	"github.com/portmere/coppice/internal/node/uploads"
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/remote"
@@ -48,6 +49,7 @@ func (r *uploadRecorder) update(change func(*storedStatus)) {
 	defer l.mutex.Unlock()
 	change(&l.stored)
 	l.markDirtyLocked()
+	l.node.replicaChanges.Announce()
 }
 
 // recordHello takes the redacted serverURL, or "" for a session that the peer opened. markConnected
@@ -89,8 +91,9 @@ func (l *link) describeServersLocked() uploads.Servers {
 
 func (r *uploadRecorder) recordAcknowledgement(m *protocol.Acknowledgement) {
 	r.recordReplicas(m)
+	defer r.link.followRecordVerdicts(m)
 	r.update(func(stored *storedStatus) {
-		r.raiseUploadedSequence(stored, m.Through)
+		defer r.raiseUploadedSequence(stored, m.Through) // The ledger must first list what the server has not merged.
 		// A one-shot session retries no refusal, so it may report one that the continuous session has resolved.
 		if r.isDuplicateLocked() && stored.Ledger.Supersedes(r.epoch, m) {
 			return
@@ -113,9 +116,22 @@ func (r *uploadRecorder) raiseUploadedSequence(stored *storedStatus, sequence ui
 
 // announceUploadedSequence lets the store keep what unacknowledged edits replace. Hubs name no conflicts to each other.
 func (l *link) announceUploadedSequence() {
-	if len(l.settings.Upstreams) > 0 {
+	if l.isShardLink() {
+		l.mayBeUnmerged.Store(new(l.stored.Ledger.MayBeUnmerged))
+		l.publishState(func(state *gateway.State) { state.UploadedSequence = l.stored.UploadedSequence }, func(combined *gateway.State) {
+			l.database.SetUnmergedFilter(l.mayBeUnmergedInShard)
+			l.database.SetUploadedSequence(combined.UploadedSequence)
+		})
+	} else if len(l.settings.Upstreams) > 0 {
+		l.database.SetUnmergedFilter(l.stored.Ledger.MayBeUnmerged)
 		l.database.SetUploadedSequence(l.stored.UploadedSequence)
 	}
+}
+
+// mayBeUnmergedInShard asks the ledger of the member that uploads id.
+func (set *linkSet) mayBeUnmergedInShard(id string) bool {
+	mayBeUnmerged := set.findMember(id).mayBeUnmerged.Load()
+	return mayBeUnmerged == nil || (*mayBeUnmerged)(id)
 }
 
 func (r *uploadRecorder) recordNotice(m *protocol.Notice) {
@@ -127,8 +143,9 @@ func (r *uploadRecorder) recordNotice(m *protocol.Notice) {
 		}
 		stored.Ledger = stored.Ledger.AddRelayedRefusals(r.epoch, refusals)
 		r.link.settledLedger = r.link.settledLedger.AddRelayedRefusals(r.epoch, refusals)
-		if r.hasReceivedNotice {
+		if r.hasReceivedNotice && r.continuous == nil {
 			// A one-shot session with another upstream may have left the newest record, which no notice updates.
+			// That session must not replace the record of the continuous one, whose server would never withdraw the refusals.
 			stored.Ledger, r.link.settledLedger = stored.Ledger.ReplaceRelayedRefusals(refusals), r.link.settledLedger.ReplaceRelayedRefusals(refusals)
 		}
 		r.hasReceivedNotice = true
@@ -138,7 +155,7 @@ func (r *uploadRecorder) recordNotice(m *protocol.Notice) {
 
 // getUploadHandle returns a handle that sees every document that the link uploads.
 func (l *link) getUploadHandle() *store.Handle {
-	return l.database.WithAccess(store.FullAccess).WithHidden()
+	return l.database.WithAccess(store.FullAccess).WithHidden().WithShard(l.shard)
 }
 
 // relayRefusals tells this node's clients of the refusals in settledLedger.

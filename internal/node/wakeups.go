@@ -1,11 +1,14 @@
 package node
 
 import (
-	"maps"
+	"context"
+	"errors"
 	"slices"
 	"time"
 
+	"github.com/portmere/coppice/internal/backoff"
 	"github.com/portmere/coppice/internal/notify"
+	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -26,13 +29,41 @@ func (n *Node) SetOnline(online bool) {
 	if !online || !wasOnline {
 		return
 	}
-	n.mutex.Lock()
-	links := slices.Collect(maps.Values(n.links))
-	n.mutex.Unlock()
-	for _, l := range links {
+	for _, l := range n.listLinks() {
 		for _, group := range l.groups {
 			notify.Send(group.wakeups.Checks)
 		}
+	}
+}
+
+// listLinks includes every member of a gateway.
+func (n *Node) listLinks() (links []*link) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, l := range n.links {
+		links = append(links, l.members...)
+	}
+	return links
+}
+
+// wakeLinksToHub follows the first answer of a depot's upstream since that has started. It may await this depot as its witness.
+func (n *Node) wakeLinksToHub(hubURL string) {
+	for _, l := range n.listLinks() {
+		if l.settings.Database == authDatabase || !slices.Contains(l.settings.Upstreams, hubURL) {
+			continue
+		}
+		notify.Send(l.groups[0].hubRestarts[slices.Index(l.settings.Upstreams, hubURL)])
+		l.mutex.Lock()
+		switch group := l.groups[0]; {
+		case !group.connected && group.lastError != nil && len(group.urls) > 1 && group.interrupt != nil:
+			// The round may have passed hubURL, and be waiting for the handshake of a silent server.
+			group.interrupt(errReconnect)
+		case group.connected && group.server != remote.RedactURL(hubURL):
+			notify.Send(group.wakeups.Checks)
+		case !group.connected:
+			notify.Send(group.wakeups.Edits)
+		}
+		l.mutex.Unlock()
 	}
 }
 
@@ -76,4 +107,36 @@ func (l *link) hasLocalEdit(sequence uint64) bool {
 		}
 		sequence = page.Through
 	}
+}
+
+// runWitnessUploads syncs once with the upstream at index after each of its starts and each lost session with it, unless the
+// continuous session is with a hub. That client may settle on another depot, or wait for a silent server, while the hub awaits this depot.
+func (l *link) runWitnessUploads(group *serverGroup, index int) {
+	for {
+		select {
+		case <-group.hubRestarts[index]:
+		case <-l.lifetime.Done():
+			return
+		}
+		delays := backoff.Backoff{Min: time.Second, Max: maxServerBackoff}
+		for delay := delays.Min; notify.Sleep(l.lifetime, delay) && !l.isConnectedToHub(group); delay = delays.Double(delay) {
+			if len(group.urls) == 1 { // The continuous client retries as often.
+				break
+			}
+			additional := &serverGroup{urls: group.urls[index : index+1], continuous: group}
+			err := l.node.supervisor.RunOnline(l.lifetime, func(ctx context.Context) error {
+				_, err := l.newClient(additional, false, nil).RunOnce(ctx)
+				return err
+			})
+			if err == nil || errors.Is(err, replicate.ErrIncomplete) || replicate.IsRefusal(err) && !replicate.IsNotReady(err) {
+				break
+			}
+		}
+	}
+}
+
+func (l *link) isConnectedToHub(group *serverGroup) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return group.connected && group.recorder.peer.Role == string(RoleHub)
 }

@@ -1,9 +1,9 @@
 package protocol
 
-// MaxAttestations is the number of attestations in one message.
-const MaxAttestations = 4 * MaxPageOffers
+// maxAttestations is the number of attestations in one message.
+const maxAttestations = 4 * MaxPageOffers
 
-// Attestations carries signed channel histories of documents in the Documents message that follows.
+// Attestations is ignored. A tablet of 0.4.0 sends it ahead of documents, and the staged transfer of a state starts with one.
 type Attestations struct {
 	Signed [][]byte
 }
@@ -11,5 +11,5 @@ type Attestations struct {
 func (*Attestations) messageType() messageType { return typeAttestations }
 
 func (m *Attestations) transcode(c *codec) {
-	transcodeList(c, &m.Signed, MaxAttestations, (*codec).transcodeBytes)
+	transcodeList(c, &m.Signed, maxAttestations, (*codec).transcodeBytes)
 }

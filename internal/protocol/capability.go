@@ -23,6 +23,9 @@ const AllCapabilities = capabilityLimit - 1
 // every version ignores.
 const capabilityShift = 14
 
+// needsWholeIDsBit is Hello.NeedsWholeIDs in the same flags. It follows the last possible capability.
+const needsWholeIDsBit = 1 << 39
+
 // sessionNumberShift is the position of Hello.SessionNumber in the same flags.
 const sessionNumberShift = 40
 

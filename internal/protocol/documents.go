@@ -18,7 +18,12 @@ const (
 	_ // This value is reserved.
 	// KindOversized: the reply has about Length bytes, and must be fetched.
 	KindOversized
+	// kindUnuploadedTransfer encodes KindTransfer with UnuploadedBlobs.
+	kindUnuploadedTransfer
 )
+
+// maxUnuploadedBlobs only bounds the decoder. A frame has room for fewer.
+const maxUnuploadedBlobs = 1 << 22
 
 // Document is the reply to one RequestItem.
 type Document struct {
@@ -26,6 +31,8 @@ type Document struct {
 	ID   string
 	Kind DocumentKind
 	Data []byte
+	// UnuploadedBlobs, with KindTransfer, has the SHA-256 of each attachment that no hub is known to hold. It needs CapabilityVersion5.
+	UnuploadedBlobs [][32]byte
 	// Length belongs to KindOversized.
 	Length uint64
 
@@ -36,8 +43,10 @@ type Document struct {
 	Confirmed, Replicated bool
 	// Discarded tells that VersionVector covers states that the sender has discarded, and that the requester has one of their edits.
 	Discarded bool
-	// RequestsFingerprints is that of store.Removal.
-	RequestsFingerprints bool
+	// KeptVersionVector, with Discarded and CapabilityVersion5, is that of the state which the sender has now.
+	KeptVersionVector revtree.VersionVector
+	// RequestsFingerprints and IsDisplaced are those of store.Removal.
+	RequestsFingerprints, IsDisplaced bool
 	// Sequence is that of the change which the removal reports, or 0. It shares an integer with the flags, whose unknown bits every version ignores.
 	Sequence uint64
 }
@@ -56,22 +65,35 @@ func (m *Documents) transcode(c *codec) {
 		if m.Unsolicited {
 			c.transcodeText(&document.ID)
 		}
-		c.transcodeVarint(&document.Kind)
-		switch document.Kind {
+		kind := document.Kind
+		if len(document.UnuploadedBlobs) > 0 {
+			kind = kindUnuploadedTransfer
+		}
+		if c.transcodeVarint(&kind); c.decoding && kind != kindUnuploadedTransfer {
+			document.Kind = kind
+		}
+		switch kind {
+		case kindUnuploadedTransfer:
+			c.transcodeBytes(&document.Data)
+			transcodeList(c, &document.UnuploadedBlobs, maxUnuploadedBlobs, func(c *codec, sha *[32]byte) { c.transcodeArray(sha[:]) })
 		case KindTransfer, KindFailure:
 			c.transcodeBytes(&document.Data)
 		case KindRemoval:
 			transcodeWith(c, &document.VersionVector, revtree.AppendVersionVector, revtree.DecodeVersionVector)
 			c.transcodeChannels(&document.Channels)
-			bits := c.transcodeBits(document.Sequence<<removalSequenceShift, &document.Confirmed, &document.Replicated, &document.Discarded, &document.RequestsFingerprints)
+			hasKept := len(document.KeptVersionVector) > 0
+			bits := c.transcodeBits(document.Sequence<<removalSequenceShift, &document.Confirmed, &document.Replicated, &document.Discarded, &document.RequestsFingerprints, &hasKept, &document.IsDisplaced)
 			if c.decoding {
 				document.Sequence = bits >> removalSequenceShift
+			}
+			if hasKept {
+				transcodeWith(c, &document.KeptVersionVector, revtree.AppendVersionVector, revtree.DecodeVersionVector)
 			}
 		case KindOversized:
 			c.transcodeVarint(&document.Length)
 		case KindAbsent:
 		default:
-			c.fail("unknown document kind %d", document.Kind)
+			c.fail("unknown document kind %d", kind)
 		}
 	})
 }

@@ -47,6 +47,10 @@ const (
 	typeLastDenseSegment
 	typeFilter
 	typeSendTime
+	typeHistory
+	typeHistoryPosition
+	typeSequenceProof
+	typeStandby
 )
 
 func newMessage(t messageType) (Message, error) {
@@ -87,8 +91,16 @@ func newMessage(t messageType) (Message, error) {
 		return new(Changes), nil
 	case typeFilter:
 		return new(Filter), nil
+	case typeStandby:
+		return new(Standby), nil
 	case typeSendTime:
 		return new(SendTime), nil
+	case typeSequenceProof:
+		return new(SequenceProof), nil
+	case typeHistory:
+		return new(History), nil
+	case typeHistoryPosition:
+		return new(HistoryPosition), nil
 	case typeResend:
 		return new(Resend), nil
 	case typeNotice:
@@ -119,13 +131,16 @@ func (m *Hello) transcode(c *codec) {
 		c.transcodeVarint(&epoch.FirstSequence)
 	})
 	c.transcodeVarint(&m.DocumentCount)
-	// With zero codebook slots, a peer before 0.3.0 sends only plain transfers.
-	var codebookSlotCount uint64
-	c.transcodeVarint(&codebookSlotCount)
+	c.transcodeVarint(new(uint64)) // reserved
 	hasCoverage := m.Coverage != nil
-	bits := c.transcodeBits(uint64(m.SessionNumber)<<sessionNumberShift|uint64(m.Capabilities)<<capabilityShift, &m.Sends, &m.Receives, &m.Continuous, &m.Peer, &m.Subscribed, &m.RolledBack, &m.Resumed, &hasCoverage, &m.SendsRequested, &m.AcceptsProposal, &m.HasChannelDigest, &m.HasOnDemandNodes)
+	bits := uint64(m.SessionNumber)<<sessionNumberShift | uint64(m.Capabilities)<<capabilityShift
+	if m.NeedsWholeIDs {
+		bits |= needsWholeIDsBit
+	}
+	bits = c.transcodeBits(bits, &m.Sends, &m.Receives, &m.Continuous, &m.Peer, &m.Subscribed, &m.RolledBack, &m.Resumed, &hasCoverage, &m.SendsRequested, &m.AcceptsProposal, &m.HasChannelDigest, &m.HasOnDemandNodes, &m.HasCaughtUp, &m.KeepsHistory)
 	if c.decoding {
-		m.Capabilities, m.SessionNumber = Capabilities(bits%(1<<sessionNumberShift)>>capabilityShift), uint32(bits>>sessionNumberShift)
+		m.Capabilities, m.SessionNumber = Capabilities(bits%needsWholeIDsBit>>capabilityShift), uint32(bits>>sessionNumberShift)
+		m.NeedsWholeIDs = bits&needsWholeIDsBit != 0
 	}
 	c.transcodeChannels(&m.RequestedChannels)
 	c.transcodeChannels(&m.SentChannels)
@@ -136,6 +151,8 @@ func (m *Hello) transcode(c *codec) {
 	})
 	if hasCoverage && c.hasTrailer(len(m.UnrecoveredHashes) > 0) {
 		transcodeList(c, &m.UnrecoveredHashes, MaxUnrecoveredHashes, (*codec).transcodeFixed64)
+	} else if !hasCoverage && c.hasTrailer(m.Hint > 0) {
+		c.transcodeVarint(&m.Hint)
 	}
 }
 
@@ -157,11 +174,6 @@ func (m *Subscribe) transcode(c *codec) {
 	}
 	transcodeList(c, &m.Cursors, MaxChannels, transcodeCursor)
 	transcodeList(c, &m.Buckets, MaxBuckets, (*codec).transcodeFixed64)
-	if c.hasTrailer(false) {
-		// A peer of 0.2.0 lists the codebooks that it kept from an interrupted session. They are unused.
-		const maxCodebookCount = 16
-		transcodeList(c, new([]uint64), maxCodebookCount, (*codec).transcodeFixed64)
-	}
 }
 
 // hasTrailer tells whether optional fields follow at the end of a message.
@@ -221,7 +233,7 @@ func (m *Request) transcode(c *codec) {
 
 func transcodeDeferred(c *codec, entry *Deferral) {
 	c.transcodeText(&entry.ID)
-	c.transcodeText(&entry.Reason)
+	c.transcodeReason(&entry.Code, &entry.Reason)
 }
 
 func (m *Acknowledgement) transcode(c *codec) {
@@ -229,8 +241,8 @@ func (m *Acknowledgement) transcode(c *codec) {
 	c.transcodeVarint(&m.Through)
 	c.transcodeVarint(&m.ChangedCount)
 	hasCounts, hasReport, hasDelivery := m.Counts != nil, m.Report != nil, m.Delivery != nil
-	hasPendingCount := m.PendingCount != nil
-	c.transcodeFlags(&m.Settled, &hasCounts, &m.FeedComplete, &hasReport, &hasDelivery, &m.HasSupersededLeaf, &m.HasRanges, &hasPendingCount)
+	hasPendingCount, hasMergedSequence := m.PendingCount != nil, m.MergedSequence != 0
+	c.transcodeFlags(&m.Settled, &hasCounts, &m.FeedComplete, &hasReport, &hasDelivery, &m.HasSupersededLeaf, &m.HasRanges, &hasPendingCount, &hasMergedSequence, &m.NeedsWholeIDs)
 	transcodeList(c, &m.Deferred, MaxDeferred, transcodeDeferred)
 	c.transcodeVarint(&m.DeferredCount)
 	transcodeOptional(c, &m.Counts, hasCounts, transcodeCounts)
@@ -240,6 +252,9 @@ func (m *Acknowledgement) transcode(c *codec) {
 		c.transcodeVarint(&delivery.RefusedCount)
 	})
 	transcodeOptional(c, &m.PendingCount, hasPendingCount, (*codec).transcodeVarint)
+	if hasMergedSequence {
+		c.transcodeVarint(&m.MergedSequence)
+	}
 	if c.hasTrailer(len(m.DeferredRange) > 0) {
 		transcodeList(c, &m.DeferredRange, MaxDeferred, transcodeDeferred)
 	}
@@ -247,8 +262,12 @@ func (m *Acknowledgement) transcode(c *codec) {
 
 func (m *Heartbeat) transcode(c *codec) {
 	c.transcodeVarint(&m.IntervalSeconds)
-	if c.hasTrailer(m.ReconnectMilliseconds > 0) {
+	hasFlags := m.IsSlow || m.OffersStandby || m.HasTimelyPeer || m.IsBusy
+	if c.hasTrailer(m.ReconnectMilliseconds > 0 || hasFlags) {
 		c.transcodeVarint(&m.ReconnectMilliseconds)
+		if c.hasTrailer(hasFlags) {
+			c.transcodeFlags(&m.IsSlow, &m.OffersStandby, &m.HasTimelyPeer, &m.IsBusy)
+		}
 	}
 }
 

@@ -24,6 +24,8 @@ type Fetch struct {
 	HaveSetRange *ContentRange
 	// SoughtLength, unless 0, is the length of an attachment that a server has lost.
 	SoughtLength uint64
+	// IsOptional lets the sender answer that a hub holds the attachment, instead of sending it.
+	IsOptional bool
 }
 
 // ContentRange locates bytes in content that travels in several messages.
@@ -39,7 +41,8 @@ type Chunk struct {
 	Bodies [][]byte
 	Last   bool
 	// Failure, if not empty, ends the reply early.
-	Failure string
+	Failure     string
+	FailureCode ReasonCode
 
 	Stream uint64
 	// StagedTransfer is set in the first chunk of a staged transfer. IsRetained tells that an earlier Fetch
@@ -74,7 +77,7 @@ func (m *Fetch) transcode(c *codec) {
 	}
 	transcodeStream(c, &m.Stream)
 	hasRange, hasSoughtLength := m.HaveSetRange != nil, m.SoughtLength != 0
-	c.transcodeFlags(&m.IsState, &hasRange, &hasSoughtLength)
+	c.transcodeFlags(&m.IsState, &hasRange, &hasSoughtLength, &m.IsOptional)
 	if hasSoughtLength {
 		c.transcodeVarint(&m.SoughtLength)
 	}
@@ -87,7 +90,7 @@ func (m *Chunk) transcode(c *codec) {
 	transcodeList(c, &m.Bodies, MaxFetchRevisions, (*codec).transcodeBytes)
 	hasStream, hasStagedTransfer := m.Stream != 0, m.StagedTransfer != nil
 	c.transcodeFlags(&m.Last, &hasStream, &hasStagedTransfer, &m.IsRetained, &m.NeedsHaveSet)
-	c.transcodeText(&m.Failure)
+	c.transcodeReason(&m.FailureCode, &m.Failure)
 	if hasStream {
 		transcodeStream(c, &m.Stream)
 	}

@@ -19,7 +19,7 @@ func buildSampleMessages() []Message {
 	body := bytes.Repeat([]byte(`{"reading":12.50}`), 100)
 	return []Message{
 		&Hello{
-			Name: "tablet-1", Role: "tablet", ReplicaID: 7, Epochs: []Epoch{{1, 1}, {2, 90}}, DocumentCount: 3000, Capabilities: AllCapabilities | 1<<25, SessionNumber: MaxSessionNumber,
+			Name: "tablet-1", Role: "tablet", ReplicaID: 7, Epochs: []Epoch{{1, 1}, {2, 90}}, DocumentCount: 3000, Capabilities: AllCapabilities | 1<<24, NeedsWholeIDs: true, SessionNumber: MaxSessionNumber,
 			Sends: true, Continuous: true, Subscribed: true, RequestedChannels: []string{"crew-1"}, HeldChannels: []string{},
 		},
 		&Subscribe{Cursors: []Cursor{{"crew-1", 5}, {"", 9}}, Buckets: []uint64{1, 1 << 63}},
@@ -33,9 +33,9 @@ func buildSampleMessages() []Message {
 			{Kind: KindFailure, Data: []byte("corrupt")},
 		}},
 		&Documents{Unsolicited: true, Documents: []Document{{ID: "a", Data: body}}},
-		&Acknowledgement{PageCount: 2, Through: 10, ChangedCount: 3, Settled: true, Deferred: []Deferral{{"a", "forbidden"}}, DeferredCount: 1},
+		&Acknowledgement{PageCount: 2, Through: 10, ChangedCount: 3, Settled: true, Deferred: []Deferral{{"a", "forbidden", ReasonRefused}}, DeferredCount: 1},
 		&Fetch{ID: "a", Revisions: []revtree.RevisionID{revtree.NewHashedRevisionID(3, [16]byte{9})}, SHA256: [32]byte{1}, Offset: 5},
-		&Chunk{Data: body, Bodies: [][]byte{body, nil}, Last: true, Failure: "gone"},
+		&Chunk{Data: body, Bodies: [][]byte{body, nil}, Last: true, Failure: "gone", FailureCode: ReasonHeldByHub},
 		&Offers{Offers: []Offer{{"a", 1}, {"b", 0}}, Sequences: []uint64{4, 9}, RemainingCount: 70},
 		&Documents{Documents: []Document{{Kind: KindOversized, Length: 7_000_000}}},
 		&Acknowledgement{Counts: &Counts{Done: 1, Total: 2}},
@@ -53,8 +53,10 @@ func buildSampleMessages() []Message {
 		&Proposal{Request: PushRequest{AcceptsReferences: true}, Positions: []ProposedPosition{{Source{1, 2, 3}, 4, []Cursor{{"crew-1", 4}}}}},
 		&Attestations{Signed: [][]byte{body}},
 		&Heartbeat{IntervalSeconds: 20},
+		&Heartbeat{IsBusy: true},
 		&Heartbeat{ReconnectMilliseconds: 8000},
-		&Notice{Refused: []Deferral{{"a", "forbidden"}}, UnlistedRefusalCount: 2, RelayPath: []uint64{7}, UnsubscribedChannels: []string{"b"}, UnsubscribedCount: 3},
+		&SequenceProof{Sequence: 300, Time: 1 << 40, MAC: [16]byte{1, 15: 2}},
+		&Notice{Refused: []Deferral{{"a", "forbidden", ReasonRefused}}, UnlistedRefusalCount: 2, RelayPath: []uint64{7}, UnsubscribedChannels: []string{"b"}, UnsubscribedCount: 3},
 		&Close{Code: CloseNotReady, Reason: "catching up"},
 	}
 }
@@ -102,7 +104,7 @@ func TestMessagesRoundTrip(t *testing.T) {
 }
 
 func TestCheckpointRoundTrips(t *testing.T) {
-	expected := &Checkpoint{HighWatermark: 9, Cursors: []Cursor{{"crew-1", 8}}, Deferred: []Deferral{{"a", "too large"}}}
+	expected := &Checkpoint{HighWatermark: 9, Cursors: []Cursor{{"crew-1", 8}}, Deferred: []Deferral{{"a", "too large", ReasonDiskFull}}}
 	if actual, err := DecodeCheckpoint(expected.Encode()); err != nil || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("decoded %+v, %v; expected %+v", actual, err, expected)
 	}
@@ -181,14 +183,6 @@ func FuzzReadMessage(f *testing.F) {
 			t.Fatalf("decoded %+v, %v after encoding %+v", again, err, message)
 		}
 	})
-}
-
-func TestSubscribeAcceptsCodebookListOfEarlierVersion(t *testing.T) {
-	payload := append([]byte{1, 0, 7, 0, 2}, make([]byte, 16)...)
-	actual, err := decodeFrame(new(Framer), sealFrame(byte(typeSubscribe), payload, uint32(len(payload))))
-	if expected := (&Subscribe{Cursors: []Cursor{{After: 7}}}); err != nil || !reflect.DeepEqual(actual, expected) {
-		t.Errorf("decoded %+v, %v; expected %+v", actual, err, expected)
-	}
 }
 
 func TestTextWithoutRepeatsIsCompressed(t *testing.T) {

@@ -50,11 +50,20 @@ type Hello struct {
 	SendsRequested bool
 	// AcceptsProposal, from a server, tells that the client's Proposal has taken the place of its Subscribe.
 	AcceptsProposal bool
+	// Hint, from a server without Coverage, is a PushRequest.Hint that it has derived from the Proposal's positions in other feeds.
+	Hint uint64
 	// HasChannelDigest tells that RequestedChannels holds, in hexadecimal, the SHA-256 of a Hello frame
 	// with the three lists. The peer may fetch that frame before it sends any other message.
 	HasChannelDigest bool
 	// HasOnDemandNodes tells that the sender, or a node that it has heard of, holds leaves without their attachments.
 	HasOnDemandNodes bool
+	// HasCaughtUp, from a depot's link, tells that its disk has held a complete state and has lost nothing since.
+	// From a hub's link, it tells that the hub would announce no Coverage.
+	HasCaughtUp bool
+	// KeepsHistory, from a hub or depot, tells that it accepts History.
+	KeepsHistory bool
+	// NeedsWholeIDs tells that the sender, or a server that it has heard of, has stock peers. No path is then abbreviated.
+	NeedsWholeIDs bool
 
 	// RequestedChannels is what the client pulls.
 	RequestedChannels []string
@@ -65,7 +74,7 @@ type Hello struct {
 	// Coverage is sent by a server whose database is incomplete.
 	Coverage *Coverage
 	// UnrecoveredHashes, from a server with a Coverage, has the XXH3 hashes of the ids
-	// that its recovery has ended without. The single hash 2^64-1 stands for every id.
+	// that its recovery has ended without. The hash 2^64-1 stands for every id, and 2^64-2 tells that one may be in SentChannels.
 	UnrecoveredHashes []uint64
 }
 
@@ -138,6 +147,7 @@ type Request struct {
 type Deferral struct {
 	ID     string
 	Reason string
+	Code   ReasonCode
 }
 
 // Acknowledgement reports what is durable on the receiver. It supersedes earlier ones.
@@ -164,8 +174,12 @@ type Acknowledgement struct {
 	DeferredRange []Deferral
 	// HasRanges tells that DeferredRange, in this session and later ones, lists every document that Deferred omits.
 	HasRanges bool
+	// NeedsWholeIDs, between servers, is as in Hello.
+	NeedsWholeIDs bool
 	// PendingCount is the part of DeferredCount that only waits, if Deferred is truncated and Settled is set.
 	PendingCount *uint64
+	// MergedSequence, unless 0, is that of the last automatic merge of an uploaded conflict. The server sends its feed up to there.
+	MergedSequence uint64
 }
 
 // Delivery tells how far a receiver is complete while documents are in transfer.
@@ -183,6 +197,13 @@ type Heartbeat struct {
 	// ReconnectMilliseconds, from a server, is the time over which its clients
 	// should spread their move to another server if they lose it.
 	ReconnectMilliseconds uint64
+	// IsSlow tells that the server's disk or processors delay its work. OffersStandby, in a confirmation, tells
+	// that it has peers, with which the client may keep a Standby. Both need CapabilityVersion5.
+	IsSlow, OffersStandby bool
+	// HasTimelyPeer, with IsSlow, tells that a peer of the server acknowledges its changes in time.
+	HasTimelyPeer bool
+	// IsBusy, from a gateway, tells that many sessions are arriving there.
+	IsBusy bool
 }
 
 // CloseCode tells why a session ends.
@@ -194,6 +215,8 @@ const (
 	CloseFailure
 	CloseNotReady
 	CloseIncompatible
+	// CloseSelfSync tells that both ends are the same database.
+	CloseSelfSync
 )
 
 // Close ends a session.

@@ -39,7 +39,7 @@ type ProposedPosition struct {
 func (*Proposal) messageType() messageType { return typeProposal }
 
 func transcodePushRequest(c *codec, request *PushRequest) {
-	// The first flag is reserved: a tablet of 0.3.0 sets it to do without ancestors.
+	// The first flag is reserved.
 	c.transcodeFlags(new(bool), &request.AcceptsReferences)
 	c.transcodeVarint(&request.Base)
 	c.transcodeVarint(&request.Hint)

@@ -12,11 +12,18 @@ type Replicas struct {
 	Excluded []string `json:"excluded,omitempty"`
 	// IsSingleCopy tells that only one hub is known to, and that no report of a second one will follow.
 	IsSingleCopy bool `json:"single_copy,omitzero"`
+	// BackupSequence, with IsSingleCopy, is Sequence for that hub's confirmed backups. In a report it needs CapabilityVersion5.
+	BackupSequence uint64 `json:"-"`
 }
 
 // Covers tells whether the hubs hold the state of documentID that has sequence.
 func (r *Replicas) Covers(documentID string, sequence uint64) bool {
 	return sequence <= r.Sequence && !r.Excludes(documentID)
+}
+
+// IsBackedUp is Covers for the only hub and its backup.
+func (r *Replicas) IsBackedUp(documentID string, sequence uint64) bool {
+	return r.BackupSequence > 0 && sequence <= r.BackupSequence && r.Covers(documentID, sequence)
 }
 
 // Excludes requires that Excluded is sorted.
@@ -49,6 +56,10 @@ type ReplicaReport struct {
 func transcodeReplicaReport(c *codec, r *ReplicaReport) {
 	c.transcodeVarint(&r.StoredSequence)
 	c.transcodeVarint(&r.Replicas.Sequence)
-	c.transcodeFlags(&r.Replicas.IsSingleCopy)
+	hasBackup := r.Replicas.BackupSequence > 0
+	c.transcodeFlags(&r.Replicas.IsSingleCopy, &hasBackup)
+	if hasBackup {
+		c.transcodeVarint(&r.Replicas.BackupSequence)
+	}
 	transcodeList(c, &r.Replicas.Excluded, MaxExclusions, (*codec).transcodeText)
 }

@@ -26,10 +26,18 @@ type Plan struct {
 
 // NewPlan selects an index. Unless the request names a partial one, the choice changes only the order of unsorted results.
 func NewPlan(handle *store.Handle, request *Request) (*Plan, error) {
+	if request.Indexes != nil {
+		return SelectPlan(request.Indexes, request)
+	}
 	defined, err := handle.Database().ListIndexes()
 	if err != nil {
 		return nil, err
 	}
+	return SelectPlan(defined, request)
+}
+
+// SelectPlan is NewPlan for a database with the indexes in defined.
+func SelectPlan(defined []index.Named, request *Request) (*Plan, error) {
 	usable := listUsableIndexes(defined, request)
 	plan := new(Plan)
 	if request.DesignID != "" || request.IndexName != "" {
@@ -72,6 +80,14 @@ func (p *Plan) resume(bookmark string, usable []index.Named) error {
 		}
 	}
 	return newError("invalid_bookmark", "Invalid bookmark value: %.200q is not from this query, or its index was deleted.", bookmark)
+}
+
+// FormatBookmark returns the Request.Bookmark that continues after the row at position, or at the start of p if that is nil.
+func (p *Plan) FormatBookmark(position []byte) string {
+	if position == nil {
+		position = p.after
+	}
+	return p.encodeBookmark(position)
 }
 
 func (p *Plan) encodeBookmark(position []byte) string {

@@ -53,6 +53,8 @@ type Request struct {
 	RequiresIndex bool
 	// AllowsSortWithoutIndex accepts a query that CouchDB refuses.
 	AllowsSortWithoutIndex bool
+	// Indexes, unless nil, replaces the indexes of the database in the choice of a plan.
+	Indexes []index.Named
 }
 
 // requestJSON is the body of POST /{db}/_find. Results are always current, which satisfies every value of the ignored members.

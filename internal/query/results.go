@@ -23,7 +23,7 @@ func Start(handle *store.Handle, request *Request) (*Results, error) {
 	}
 	query := store.Query{
 		Selector: request.Selector, Order: plan.Index.Definition, IsDescending: len(request.Sort) > 0 && request.Sort[0].IsDescending,
-		IncludesConflicts: request.IncludesConflicts, After: plan.after,
+		IncludesConflicts: request.IncludesConflicts, After: plan.after, IsSorted: len(request.Sort) > 0,
 	}
 	if request.Limit > 0 && !request.Selector.IsEmptyList() {
 		query.Limit = request.Skip + request.Limit

@@ -75,9 +75,10 @@ func SplitCredentials(serverURL string, header http.Header) (string, http.Header
 
 // StatusError is an HTTP error response.
 type StatusError struct {
-	StatusCode int    `json:"-"`
-	Kind       string `json:"error"`
-	Reason     string `json:"reason"`
+	StatusCode int       `json:"-"`
+	Kind       string    `json:"error"`
+	Reason     string    `json:"reason"`
+	Code       ErrorCode `json:"-"`
 	// RetryAfter is the delay that the header of that name asks for, or 0.
 	RetryAfter time.Duration `json:"-"`
 }
@@ -93,6 +94,7 @@ func (e *StatusError) Error() string {
 func ReadStatusError(response *http.Response) *StatusError {
 	statusError := &StatusError{StatusCode: response.StatusCode, Kind: http.StatusText(response.StatusCode)}
 	_ = json.UnmarshalRead(io.LimitReader(response.Body, maxErrorBytes), statusError)
+	statusError.Code = cmp.Or(ErrorCode(response.Header.Get(ErrorCodeHeader)), classifyLegacyReason(statusError))
 	statusError.RetryAfter = parseRetryAfter(response.Header)
 	return statusError
 }
@@ -117,4 +119,15 @@ func GetStatusCode(err error) int {
 		return statusError.StatusCode
 	}
 	return 0
+}
+
+// DecodeReply decodes at most maxBytes of a successful response into reply, unless that is nil. It closes the body.
+func DecodeReply(response *http.Response, maxBytes int64, reply any) error {
+	defer response.Body.Close()
+	if response.StatusCode >= http.StatusMultipleChoices {
+		return ReadStatusError(response)
+	} else if reply == nil {
+		return nil
+	}
+	return json.UnmarshalRead(io.LimitReader(response.Body, maxBytes), reply)
 }

@@ -21,13 +21,11 @@ type changesBuilder struct {
 	// encoder owns the blocks of segments.
 	encoder  *delta.Encoder
 	segments []*protocol.Changes
-	// sent has the documents of each segment, and encoded the entries of all blocks.
-	sent    [][]SentDocument
+	// encoded has the entries of all blocks.
 	encoded []*pageEntry
-	frames  []queuedFrame
+	frames  []*protocol.Buffer
 
 	nextOffers               []protocol.Offer
-	nextSent                 []SentDocument
 	offerBytes, removalCount int
 }
 
@@ -73,7 +71,7 @@ func (b *changesBuilder) finishSegment() {
 		Block: b.encoder.Finish(), Offers: b.nextOffers, Through: b.page.computeThrough(rest), HighWatermark: b.page.highWatermark, RemainingCount: uint64(len(rest)),
 		IsResent: b.page.isResent, HasMoreConflicts: b.page.conflicts != nil && len(rest) > 0 && rest[0].isConflict,
 	})
-	b.sent, b.nextOffers, b.nextSent, b.offerBytes, b.removalCount = append(b.sent, b.nextSent), nil, nil, 0, 0
+	b.nextOffers, b.offerBytes, b.removalCount = nil, 0, 0
 }
 
 // finishBatch completes the first and the last segment.

@@ -59,10 +59,14 @@ func (s *session) readHandshakeMessage(ctx context.Context) (next protocol.Messa
 			return nil, err
 		}
 		fetch, isFetch := next.(*protocol.Fetch)
+		_, isHeartbeat := next.(*protocol.Heartbeat)
 		lists := s.channelLists
 		switch reason, isClose := next.(*protocol.Close); {
 		case isClose:
 			return nil, (*peerCloseError)(reason)
+		case isHeartbeat && s.isClient: // See announceSlowHandshake.
+			fetchCount--
+			continue
 		case !isFetch || lists == nil || fetch.SHA256 != lists.SHA256 || fetch.Offset >= lists.Length:
 			return next, nil
 		case fetchCount > 0:

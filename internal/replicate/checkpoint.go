@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -20,6 +22,8 @@ const (
 	checkpointPrefix    = store.SyncMetadataPrefix + "checkpoint/"
 	replicaPrefix       = store.SyncMetadataPrefix + "replica/"
 	subscribedNamespace = "subscribed/"
+	forwardedNamespace  = "forwarded/"
+	foreignNamespace    = "foreign/"
 )
 
 func getNamespace(access store.Access) string {
@@ -43,9 +47,10 @@ type checkpoint struct {
 	saveTime  time.Time
 
 	highWatermark uint64
-	positions     map[string]uint64
+	// positions is sorted by channel. A gateway has thousands, and moves and stores them after every page.
+	positions []store.Cursor
 	// deferred maps a document ID to the reason why it is not merged.
-	deferred map[string]string
+	deferred map[string]deferralReason
 	// refusalBytes measures the refusals in deferred. unlistedCount counts further ones before the positions,
 	// and unlistedPendingCount those of them that were Deferral.IsPending.
 	refusalBytes, unlistedCount, unlistedPendingCount int
@@ -72,7 +77,7 @@ func (c *checkpoint) setStagedState(id string, digest uint64) {
 func (c *checkpoint) markPending(id string) {
 	switch {
 	case c.delivery.isPending(id):
-	case c.deferred[id] != "":
+	case c.deferred[id].code != "":
 		c.delivery.setPending(id, 0)
 	default:
 		c.delivery.setPending(id, c.delivery.feedEnd)
@@ -81,19 +86,59 @@ func (c *checkpoint) markPending(id string) {
 
 // restrictPositions forgets the position of every channel that cursors does not name.
 func (c *checkpoint) restrictPositions(cursors []store.Cursor) {
-	clear(c.positions)
-	for _, cursor := range cursors {
-		c.positions[cursor.Channel] = cursor.After
+	c.positions = nil
+	c.setPositions(cursors)
+}
+
+// setPositions keeps the position of every channel that cursors does not name. It reports whether one differs, counting an absent one as 0.
+func (c *checkpoint) setPositions(cursors []store.Cursor) (isChanged bool) {
+	if slices.EqualFunc(c.positions, cursors, func(a, b store.Cursor) bool { return a.Channel == b.Channel }) {
+		isChanged = !slices.Equal(c.positions, cursors)
+		copy(c.positions, cursors)
+		return isChanged
 	}
+	byChannel := c.indexPositions()
+	for _, cursor := range cursors {
+		isChanged = isChanged || byChannel[cursor.Channel] != cursor.After
+		byChannel[cursor.Channel] = cursor.After
+	}
+	c.positions = make([]store.Cursor, 0, len(byChannel))
+	for _, channel := range slices.Sorted(maps.Keys(byChannel)) {
+		c.positions = append(c.positions, store.Cursor{Channel: channel, After: byChannel[channel]})
+	}
+	return isChanged
+}
+
+func (c *checkpoint) indexPositions() map[string]uint64 {
+	byChannel := make(map[string]uint64, len(c.positions))
+	for _, position := range c.positions {
+		byChannel[position.Channel] = position.After
+	}
+	return byChannel
+}
+
+// listPositions returns the first limit positions.
+func (c *checkpoint) listPositions(limit int) []protocol.Cursor {
+	listed := slices.Grow([]protocol.Cursor(nil), len(c.positions))
+	for _, position := range c.positions[:min(len(c.positions), limit)] {
+		listed = append(listed, protocol.Cursor(position))
+	}
+	return listed
 }
 
 func (s *session) newCheckpoint() *checkpoint {
-	c := &checkpoint{positions: map[string]uint64{}, deferred: map[string]string{}, stagedStates: map[string]uint64{}}
+	c := &checkpoint{deferred: map[string]deferralReason{}, stagedStates: map[string]uint64{}}
 	c.prefix = checkpointPrefix + getNamespace(s.options.Handle.Access())
 	if s.local.Subscribed {
 		c.prefix = checkpointPrefix + subscribedNamespace
 	} else if s.filterKey != 0 {
 		c.prefix = formatKey(c.prefix, s.filterKey) + "/"
+	} else if !s.isClient && s.local.Role == "depot" && s.peer.Role == "depot" {
+		// The peer's feed has its pending records only in this direction, so a pull from that peer must not move the position.
+		c.prefix += forwardedNamespace
+	} else if !s.isClient && isForeignDepot(s.peer, s.local) {
+		// The position passes what omitForeignDownloads removes, so it holds only while the depot has these channels.
+		c.prefix = formatKey(c.prefix+foreignNamespace, xxh3.HashString(fmt.Sprintf("%q", s.local.HeldChannels))) + "/"
 	}
 	return c
 }
@@ -135,11 +180,13 @@ func (s *session) readCheckpoint(epochID uint64) (*checkpoint, error) {
 
 func (c *checkpoint) restore(stored *protocol.Checkpoint) {
 	c.highWatermark, c.delivery.feedEnd = stored.HighWatermark, stored.FeedEnd
-	for _, cursor := range stored.Cursors {
-		c.positions[cursor.Channel] = cursor.After
+	cursors := make([]store.Cursor, len(stored.Cursors))
+	for index, cursor := range stored.Cursors {
+		cursors[index] = store.Cursor(cursor)
 	}
+	c.setPositions(cursors)
 	for _, entry := range stored.Deferred {
-		c.setDeferral(entry.ID, entry.Reason)
+		c.setDeferral(entry.ID, deferralReason{cmp.Or(entry.Code, protocol.ReasonRefused), entry.Reason})
 		if Deferral(entry).IsInTransfer() {
 			c.delivery.setPending(entry.ID, 0)
 		}
@@ -162,7 +209,7 @@ func (c *checkpoint) listDeferred(limit int) []protocol.Deferral {
 	ids := slices.Sorted(maps.Keys(c.deferred))
 	var entries []protocol.Deferral
 	for _, id := range ids[:min(len(ids), limit)] {
-		entries = append(entries, protocol.Deferral{ID: id, Reason: c.deferred[id]})
+		entries = append(entries, protocol.Deferral{ID: id, Reason: c.deferred[id].text, Code: c.deferred[id].code})
 	}
 	return entries
 }
@@ -218,10 +265,7 @@ func (s *session) encodeCheckpoint(c *checkpoint) []store.MetadataEntry {
 	for _, id := range slices.Sorted(maps.Keys(c.stagedStates)) {
 		record.StagedStates = append(record.StagedStates, protocol.Offer{ID: id, Digest: c.stagedStates[id]})
 	}
-	channels := slices.Sorted(maps.Keys(c.positions))
-	for _, channel := range channels[:min(len(channels), protocol.MaxChannels)] {
-		record.Cursors = append(record.Cursors, protocol.Cursor{Channel: channel, After: c.positions[channel]})
-	}
+	record.Cursors = c.listPositions(protocol.MaxChannels)
 	epoch := s.peer.GetCurrentEpochID()
 	key, value := formatKey(c.prefix, epoch), record.Encode()
 	sourceEntries := s.proposal.listChangedEntries()
@@ -253,12 +297,16 @@ func (s *session) detectRollback() (bool, error) {
 	if err != nil || len(observed) != 16 {
 		return false, err
 	}
-	epochID, highWatermark := binary.BigEndian.Uint64(observed), binary.BigEndian.Uint64(observed[8:])
-	if !slices.ContainsFunc(s.peer.Epochs, func(epoch protocol.Epoch) bool { return epoch.ID == epochID }) {
+	return HasLostSequence(s.peer.Epochs, binary.BigEndian.Uint64(observed), binary.BigEndian.Uint64(observed[8:])), nil
+}
+
+// HasLostSequence tells whether a database whose Hello has epochs lacks sequence of the epoch with epochID.
+func HasLostSequence(epochs []protocol.Epoch, epochID, sequence uint64) bool {
+	if !slices.ContainsFunc(epochs, func(epoch protocol.Epoch) bool { return epoch.ID == epochID }) {
 		// A full list may have lost the epoch to truncation, but then it ended before the oldest listed one.
-		return len(s.peer.Epochs) < protocol.MaxEpochs || highWatermark >= s.peer.Epochs[0].FirstSequence, nil
+		return len(epochs) < protocol.MaxEpochs || sequence >= epochs[0].FirstSequence
 	}
-	return !protocol.ContainsSequence(s.peer.Epochs, epochID, highWatermark), nil
+	return !protocol.ContainsSequence(epochs, epochID, sequence)
 }
 
 // IsCheckpointAhead tells whether the link of database has pulled changes of epochID that a server with epochs lacks.

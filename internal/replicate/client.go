@@ -8,8 +8,11 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/portmere/coppice/internal/notify"
+	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/rawconn"
 	"github.com/portmere/coppice/internal/replicate/transport"
 )
@@ -21,6 +24,8 @@ type Server struct {
 	// Connect may run concurrently with itself and with a session. It reports the server's first
 	// packet to the httptrace hook ConnectDone, if further handshakes follow.
 	Connect func(ctx context.Context) (transport.Connection, error)
+	// OnUpgrade, if set, reports the stream of each session, or why it has none.
+	OnUpgrade func(net.Conn, error)
 	// IsInProcess tells that a connection cannot break silently.
 	IsInProcess bool
 }
@@ -41,7 +46,7 @@ type Client struct {
 	Servers []Server
 	// Prepare returns the options of the next session, and also precedes OnFailure for a failed dial. An error is final.
 	Prepare func(server Server) (ClientOptions, error)
-	// MaxBackoff bounds the delay between passes over the servers.
+	// MaxBackoff bounds the delay between passes over the servers. OnFailure may change it.
 	MaxBackoff time.Duration
 	// Random provides the jitter.
 	Random *rand.Rand
@@ -52,6 +57,8 @@ type Client struct {
 	OnRoundEnd func(partial bool)
 	// CheckRecovery, if set, follows each successful session of RunOnce. After an error the next server is tried.
 	CheckRecovery func() error
+	// NewStandbyClient, if set, returns a Client with only the server at serverIndex, whose RunOnce may run beside a session of this one.
+	NewStandbyClient func(serverIndex int) *Client
 
 	Wakeups Wakeups
 
@@ -61,6 +68,9 @@ type Client struct {
 	// serverStates parallels Servers, and lasts for one run.
 	serverStates []serverState
 	dialer       dialer
+	standby      *standbySlot
+	// isStandbySync marks a result of NewStandbyClient. prefersCheckpoint then is that of its sessions.
+	isStandbySync, prefersCheckpoint bool
 	failoverState
 }
 
@@ -73,17 +83,26 @@ type serverState struct {
 	initialPosition *initialPosition
 	// pushPosition is the server's checkpoint of this node's feed when the last session began.
 	pushPosition uint64
+	// hasUnansweredHistory is set while a History message is in flight.
+	hasUnansweredHistory atomic.Bool
 	// hintWaitCount counts the consecutive resumed sessions from a hint.
 	hintWaitCount int
 	// hasWrongHint lasts until a session settles. A full disk keeps the hint in the stored list of sources.
 	hasWrongHint bool
+	// syncedSequence, unless 0, is the first local sequence that the checkpoints with the server may not cover.
+	syncedSequence uint64
 }
 
 // beginRun returns the function that ends the run.
 func (c *Client) beginRun() (end func()) {
 	c.serverStates, c.failoverState = make([]serverState, len(c.Servers)), failoverState{}
-	c.dialer = dialer{servers: c.Servers, deferrals: make([]deferral, len(c.Servers)), roundTrip: c.dialer.roundTrip}
-	return func() { c.replacement.close() }
+	c.standby = &standbySlot{suspicions: make(chan struct{}, 1)}
+	c.dialer = dialer{servers: c.Servers, standby: c.standby, deferrals: make([]deferral, len(c.Servers)), roundTrip: c.dialer.roundTrip}
+	return func() {
+		c.replacement.close()
+		c.standby.close()
+		c.standby.readers.Wait()
+	}
 }
 
 // runSession runs a session on the connection of dial, or reports its failure.
@@ -125,12 +144,19 @@ func (c *Client) upgradeAndRun(ctx context.Context, dial dialResult, options Cli
 	if dial.err != nil {
 		return result, dial.err
 	}
+	c.standby.close() // It was opened for another session.
 	if c.marker == nil {
 		c.marker = loadResumeFlag(c.Servers, &options)
 	}
 	s.isResumed = c.marker.isSet(serverIndex)
 	s.local.Resumed, s.server = s.isResumed, &c.serverStates[serverIndex]
+	s.prefersCheckpoint = c.prefersCheckpoint || s.hasRecentCheckpoint(s.server)
 	earlyData, err := s.buildEarlyData(ctx, c.Servers[serverIndex].Name)
+	if err == nil && c.isStandbySync {
+		var mark []byte
+		mark, err = c.Engine.framer.AppendFrame(nil, &protocol.Standby{Kind: protocol.StandbyPromote}, false)
+		earlyData.Preface = append(mark, earlyData.Preface...)
+	}
 	if err != nil {
 		dial.close()
 		return result, err
@@ -138,7 +164,7 @@ func (c *Client) upgradeAndRun(ctx context.Context, dial dialResult, options Cli
 
 	watched, stopWatchdog := c.startWatchdog(ctx, s, serverIndex)
 	defer stopWatchdog()
-	conn, err := s.upgrade(watched, dial.connection, earlyData)
+	conn, err := s.upgrade(watched, dial.connection, earlyData, c.Servers[serverIndex].OnUpgrade)
 	if err != nil {
 		return result, err
 	}
@@ -155,15 +181,25 @@ func (c *Client) upgradeAndRun(ctx context.Context, dial dialResult, options Cli
 	}
 	finish(err, ctx.Err() != nil)
 	s.server.hasWrongHint = s.server.hasWrongHint && !result.hasSettled || errors.Is(err, errWrongHint)
-	result.reconnectWindow = s.connection.monitor.getSilence().reconnectWindow
+	if options.Continuous && result.hasSettled {
+		s.server.syncedSequence = s.offeredThrough.Load() + 1
+	}
+	result.reconnectWindow = s.connection.monitor.getReconnectWindow()
 	return result, err
 }
 
 // startWatchdog returns a context that ends with ErrStalled when the connection of s is found dead.
 func (c *Client) startWatchdog(ctx context.Context, s *session, serverIndex int) (_ context.Context, stop func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	s.connection.monitor = newSilenceMonitor()
+	s.connection.monitor = newSilenceMonitor(c.standby.suspicions)
 	var running sync.WaitGroup
+	if s.options.Continuous && s.options.Linked && !s.options.Peer && len(c.Servers) > 1 {
+		s.acknowledgementTimer.Store(&acknowledgementTimer{
+			margin: clientAcknowledgementMargin, maxTimeout: idleTimeout, onLate: func() { notify.Send(c.standby.suspicions) }, onTimely: func() {},
+		})
+		delayIndex, jitterFraction := c.standby.countRecentMoves(), c.Random.Float64()
+		running.Go(func() { c.maintainStandby(ctx, s, serverIndex, delayIndex, jitterFraction) })
+	}
 	if w := (&watchdog{client: c, session: s, serverIndex: serverIndex}); !c.Servers[serverIndex].IsInProcess {
 		running.Go(func() { cancel(w.run(ctx)) })
 	}
@@ -173,16 +209,19 @@ func (c *Client) startWatchdog(ctx context.Context, s *session, serverIndex int)
 	}
 }
 
-func (s *session) upgrade(ctx context.Context, connection transport.Connection, earlyData transport.EarlyData) (net.Conn, error) {
+func (s *session) upgrade(ctx context.Context, connection transport.Connection, earlyData transport.EarlyData, onUpgrade func(net.Conn, error)) (net.Conn, error) {
 	ctx, timer := limitHandshake(ctx, s.options.StallTimeout)
 	defer timer.Stop()
 	startTime := time.Now()
 	conn, err := connection.Upgrade(ctx, earlyData)
+	if onUpgrade != nil {
+		onUpgrade(conn, err)
+	}
 	if err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}
 	var responseDelay time.Duration
-	s.isHelloSent = transport.HasSentEarlyData(conn)
+	s.isHelloSent = connection.DeliversHello || transport.HasSentEarlyData(conn)
 	if s.isHelloSent {
 		s.connection.bytesWritten.Add(int64(len(earlyData.Hello)))
 		responseDelay = time.Since(startTime)

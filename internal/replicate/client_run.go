@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/backoff"
+	"github.com/portmere/coppice/internal/notify"
 )
 
 var (
@@ -77,7 +78,7 @@ func (c *Client) RunOnce(ctx context.Context) (Result, error) {
 // runOneShotSession repeats the session if the server has discarded a pushed leaf or reassigned its document, so that this node shows the result.
 func (c *Client) runOneShotSession(ctx context.Context, dial dialResult, options ClientOptions) (Result, error) {
 	result, err := c.runSession(ctx, dial, options)
-	if err != nil || !result.Push.hasSupersededLeaf {
+	if err != nil || !result.Push.hasSupersededLeaf || options.isOvertaken() {
 		return result, err
 	}
 	for dial := range c.dialer.iterateResults(ctx, []int{dial.serverIndex}, firstDial, c.Wakeups) {
@@ -180,19 +181,21 @@ func (c *Client) prepareSession(dial dialResult) (ClientOptions, error) {
 	return options, err
 }
 
-// runUntilIncomplete ends a session whose server is full, or that has settled but needs another server, if there are
-// other servers to try, and a resumed one that an ordinary one should replace.
+// runUntilIncomplete ends a session whose server is full, or that has delivered what it can but needs another server,
+// if there are other servers to try, and a resumed one that an ordinary one should replace.
 func (c *Client) runUntilIncomplete(ctx context.Context, dial dialResult, options ClientOptions) (Result, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	onProgress := options.OnProgress
+	onProgress, startTime := options.OnProgress, time.Now()
 	options.OnProgress = func(p Progress) {
 		if onProgress != nil {
 			onProgress(p)
 		}
+		// A session of a node that keeps writing never settles.
+		isExhausted := len(p.MissingChannels) > 0 && p.Pull.hasDeliveredSince(startTime) && p.Push.hasDeliveredSince(startTime)
 		// Until the server has retried its refusals, refusedCount is 0 and their reasons may be obsolete.
 		isFull := p.Push.refusedCount > 0 && p.isServerFull()
-		if p.Pull.Settled && p.Push.Settled && p.needsOtherServer() || isFull && len(c.Servers) > 1 {
+		if p.Pull.Settled && p.Push.Settled && p.needsOtherServer() || (isFull || isExhausted) && len(c.Servers) > 1 {
 			if len(c.Servers) > 1 {
 				cancel(errPartialServer)
 			} else if len(p.MissingChannels) > 0 { // Otherwise the session has delivered, and keeps doing so.
@@ -207,11 +210,18 @@ func (c *Client) runUntilIncomplete(ctx context.Context, dial dialResult, option
 		if !time.Now().Before(c.failBackTime) {
 			c.failBackTime = time.Now().Add(failBackDelay + backoff.GenerateJitter(c.Random, failBackDelay))
 		}
-		limited, stop := context.WithDeadlineCause(ctx, c.failBackTime, errFailBack)
-		defer stop()
-		ctx = limited
+		go c.standby.awaitFailBack(ctx, c.failBackTime, cancel)
 	}
 	return c.runSession(ctx, dial, options)
+}
+
+// awaitFailBack cancels ctx at failBackTime, or as soon after as the standby's server is not slow.
+func (l *standbySlot) awaitFailBack(ctx context.Context, failBackTime time.Time, cancel context.CancelCauseFunc) {
+	for delay := time.Until(failBackTime); notify.Sleep(ctx, delay); delay = failBackDelay {
+		if !l.isSlow() {
+			cancel(errFailBack)
+		}
+	}
 }
 
 func (c *Client) checkRecovery() error {

@@ -40,6 +40,8 @@ type connection struct {
 	engine   *Engine
 	blobs    *blob.Store
 	compress bool
+	// sendsReasonCodes is set once the peer has announced protocol.CapabilityVersion5.
+	sendsReasonCodes atomic.Bool
 
 	// writeLock guards buffered, the frames that are not flushed yet, which is nil if there are none.
 	writeLock chan struct{}
@@ -47,6 +49,12 @@ type connection struct {
 
 	// writeLock guards localClock. peerClock belongs to the reader.
 	localClock, peerClock sendClock
+	// These are the callbacks of Options, from the end of the handshake. writeLock guards the first.
+	issueSequenceProof func() *protocol.SequenceProof
+	onSequenceProof    func(*protocol.SequenceProof)
+
+	// unreadBytes precedes the bytes of conn.
+	unreadBytes []byte
 
 	readTimeout atomic.Int64
 	heartbeater heartbeater
@@ -65,6 +73,11 @@ func newConnection(engine *Engine, blobs *blob.Store, compress bool) *connection
 
 // Read implements io.Reader. The timeout counts only time spent waiting for the peer.
 func (c *connection) Read(buffer []byte) (int, error) {
+	if count := copy(buffer, c.unreadBytes); count > 0 {
+		c.unreadBytes = c.unreadBytes[count:]
+		c.bytesRead.Add(int64(count))
+		return count, nil
+	}
 	timeout := time.Duration(c.readTimeout.Load())
 	// A closed connection may refuse the deadline; Read then reports the actual cause.
 	_ = c.conn.SetReadDeadline(time.Now().Add(timeout))
@@ -103,9 +116,13 @@ func (c *connection) readMessage(ctx context.Context, handle func(message protoc
 		if err != nil {
 			return err
 		}
-		// It is a prefix of the next frame, and does not count in the schedule of heartbeats.
+		// Both are prefixes of the next frame, and do not count in the schedule of heartbeats.
 		if sendTime, isSendTime := message.(*protocol.SendTime); isSendTime && !c.peerClock.origin.IsZero() {
 			c.peerClock.recordMessage(sendTime, time.Now())
+			return nil
+		}
+		if proof, isProof := message.(*protocol.SequenceProof); isProof && c.onSequenceProof != nil {
+			c.onSequenceProof(proof)
 			return nil
 		}
 		h.recordMessage(message)
@@ -129,6 +146,9 @@ func (c *connection) readMessage(ctx context.Context, handle func(message protoc
 
 // encodeFrame returns a pooled buffer, which writeFrame recycles.
 func (c *connection) encodeFrame(message protocol.Message) (*protocol.Buffer, error) {
+	if !c.sendsReasonCodes.Load() {
+		message = protocol.OmitReasonCodes(message)
+	}
 	// Attachments are mostly compressed already.
 	chunk, isChunk := message.(*protocol.Chunk)
 	compress := c.compress && (!isChunk || len(chunk.Bodies) > 0)
@@ -145,15 +165,26 @@ func (c *connection) writeFrame(frame *protocol.Buffer, isHeartbeat bool) error 
 	defer func() { <-c.writeLock }()
 	c.heartbeater.update(func() { c.heartbeater.recordFrame(isHeartbeat) })
 	if sendTime := c.localClock.takeDueMessage(time.Now()); sendTime != nil {
-		prefix, err := c.encodeFrame(sendTime)
-		if err != nil {
-			return err
-		}
-		if err := c.bufferFrameLocked(prefix); err != nil {
+		if err := c.bufferPrefixLocked(sendTime); err != nil {
 			return err
 		}
 	}
+	if c.issueSequenceProof != nil && !isHeartbeat {
+		if proof := c.issueSequenceProof(); proof != nil {
+			if err := c.bufferPrefixLocked(proof); err != nil {
+				return err
+			}
+		}
+	}
 	return c.bufferFrameLocked(frame)
+}
+
+func (c *connection) bufferPrefixLocked(message protocol.Message) error {
+	prefix, err := c.encodeFrame(message)
+	if err != nil {
+		return err
+	}
+	return c.bufferFrameLocked(prefix)
 }
 
 func (c *connection) bufferFrameLocked(frame *protocol.Buffer) error {

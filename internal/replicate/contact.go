@@ -70,15 +70,25 @@ func (c *sendClock) computeDelay(now time.Time) time.Duration {
 	return max(0, now.Sub(c.origin)-c.elapsed-protocol.SendTimeInterval)
 }
 
-// startSendClocks follows the handshake. The session's reader calls it.
-func (s *session) startSendClocks() {
+// startFramePrefixes follows the handshake. The session's reader calls it.
+func (s *session) startFramePrefixes() {
 	c := s.connection
 	if s.isClient || s.local.Peer {
 		c.peerClock.origin = time.Now()
 	}
+	if s.isClient {
+		c.onSequenceProof = func(proof *protocol.SequenceProof) {
+			if s.options.OnSequenceProof != nil {
+				s.options.OnSequenceProof(s.peer, proof)
+			}
+		}
+	}
 	if !s.isClient || s.peer.Peer {
 		c.writeLock <- struct{}{}
 		c.localClock.origin = time.Now()
+		if s.hasCapability(protocol.CapabilityVersion5) {
+			c.issueSequenceProof = s.options.IssueSequenceProof
+		}
 		<-c.writeLock
 	}
 }

@@ -1,60 +1,92 @@
 package replicate
 
 import (
+	"errors"
 	"slices"
-	"strings"
 
+	"github.com/go-json-experiment/json"
+
+	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/store"
 )
 
-// The reasons of documents that are deferred only until their transfer ends. Peers of every
-// version send this text, so it is part of the protocol.
-const (
-	reasonIncomplete   = "its attachments or bodies are being transferred"
-	reasonStaleHaveSet = "it changed while it was being transferred"
-)
+// A Deferral names a document that was offered but not merged. Reason is for people, and Code for programs.
+type Deferral struct {
+	ID     string              `json:"id"`
+	Reason string              `json:"reason"`
+	Code   protocol.ReasonCode `json:"code"`
+}
 
-// senderErrorPrefix precedes the sender's own error in a reason.
-const senderErrorPrefix = "the sender cannot read it: "
-
-// A DeferralCause tells why a document is deferred.
-type DeferralCause int
-
-// The causes. Only DeferredInTransfer is not a refusal.
-const (
-	DeferredOther DeferralCause = iota
-	DeferredInTransfer
-	// DeferredDiskFull is for the document itself, and DeferredAttachmentSpace for one of its attachments.
-	DeferredDiskFull
-	DeferredAttachmentSpace
-)
-
-// ParseDeferralCause decodes a reason. Checkpoints and peers of every version carry only the text.
-func ParseDeferralCause(reason string) DeferralCause {
-	switch diskFull := store.ErrDiskFull.Error(); {
-	case reason == reasonIncomplete, reason == reasonStaleHaveSet:
-		return DeferredInTransfer
-	case strings.Contains(reason, senderErrorPrefix): // The receiver's free space is not the cause.
-		return DeferredOther
-	case strings.HasPrefix(reason, diskFull):
-		return DeferredDiskFull
-	case strings.Contains(reason, diskFull):
-		return DeferredAttachmentSpace
-	default:
-		return DeferredOther
+// UnmarshalJSON also reads the form of release 0.4.0, which has no code.
+func (s *Deferral) UnmarshalJSON(data []byte) error {
+	type fields Deferral
+	err := json.Unmarshal(data, (*fields)(s))
+	if s.Code == "" {
+		s.Code = protocol.ClassifyLegacyReason(s.Reason)
 	}
+	return err
 }
 
-// NeedsSpace tells whether the document is retried once the free space has grown.
-func (c DeferralCause) NeedsSpace() bool {
-	return c == DeferredDiskFull || c == DeferredAttachmentSpace
+// A deferralReason is a Deferral without its id. The zero value means that the document is not deferred.
+type deferralReason struct {
+	code protocol.ReasonCode
+	text string
 }
 
-// NeedsSpace tells that the receiver's disk has no room for the document.
-func (s Deferral) NeedsSpace() bool { return ParseDeferralCause(s.Reason).NeedsSpace() }
+// A node of release 0.4.0 compares the texts of these reasons.
+var (
+	reasonIncomplete   = deferralReason{protocol.ReasonIncomplete, "its attachments or bodies are being transferred"}
+	reasonStaleHaveSet = deferralReason{protocol.ReasonStaleHaveSet, "it changed while it was being transferred"}
+)
+
+// A codedError is an error that has a code of its own.
+type codedError struct {
+	code  protocol.ReasonCode
+	cause error
+}
+
+// deferralErrors lists the errors of a receiver with a code. The first match applies.
+var deferralErrors = []codedError{
+	{protocol.ReasonAttachmentSpace, store.ErrAttachmentSpace},
+	{protocol.ReasonDiskFull, store.ErrDiskFull},
+	{protocol.ReasonAttachmentsPaused, ErrAttachmentsPaused},
+	{protocol.ReasonSeekingContent, errSeekingContent},
+	{protocol.ReasonDiscardedUpstream, store.ErrDiscardedUpstream},
+	{protocol.ReasonPushDiscarded, store.ErrPushDiscarded},
+}
+
+// describeError returns the text of err, with the code of its first match in candidates.
+func describeError(err error, candidates []codedError) deferralReason {
+	for _, candidate := range candidates {
+		if errors.Is(err, candidate.cause) {
+			return deferralReason{candidate.code, err.Error()}
+		}
+	}
+	return deferralReason{protocol.ReasonRefused, err.Error()}
+}
+
+// NeedsSpace tells that the receiver's disk has no room for the document, which is retried once the free space has grown.
+func (s Deferral) NeedsSpace() bool {
+	return s.Code == protocol.ReasonDiskFull || s.Code == protocol.ReasonAttachmentSpace
+}
 
 // IsInTransfer tells that the receiver has not refused the document, but does not have all of it yet.
-func (s Deferral) IsInTransfer() bool { return ParseDeferralCause(s.Reason) == DeferredInTransfer }
+func (s Deferral) IsInTransfer() bool {
+	return s.Code == protocol.ReasonIncomplete || s.Code == protocol.ReasonStaleHaveSet
+}
+
+// LacksContent tells whether the receiver has deferred the document for content that another server may have.
+func (s Deferral) LacksContent() bool { return s.Code == protocol.ReasonSeekingContent }
+
+// IsPending tells that the document waits for its transfer, free space, the end of a pause or a search, and is not refused.
+func (s Deferral) IsPending() bool {
+	return s.IsInTransfer() || s.NeedsSpace() || s.Code == protocol.ReasonAttachmentsPaused || s.LacksContent()
+}
+
+// IsUndecided tells that an entry of a Notice makes its document pending, and not refused.
+func (s Deferral) IsUndecided() bool {
+	return s.Code == protocol.ReasonChangedSinceRefusal || s.Code == protocol.ReasonUnverified
+}
 
 // ListRefusals returns some of the count documents that are deferred and not in transfer. Until the
 // direction has settled, it counts only those that it lists.

@@ -159,6 +159,11 @@ func (s *session) selectDeliveries() {
 	s.deliveries = s.server.deliveries
 }
 
+// hasDeliveredSince tells that the changes from before startTime have arrived.
+func (d *Direction) hasDeliveredSince(startTime time.Time) bool {
+	return d.Settled || d.deliveryTime.After(startTime)
+}
+
 // hasOnlyLaterChanges tells that documents are in transfer, but for no change that preceded a one-shot sync.
 // Such a sync does not reconnect, because every session would find further changes.
 func (p Progress) hasOnlyLaterChanges() bool {

@@ -46,6 +46,7 @@ var (
 // that loses the race has at most completed a TLS handshake. One goroutine uses it at a time.
 type dialer struct {
 	servers []Server
+	standby *standbySlot
 	// deferrals parallels servers.
 	deferrals []deferral
 	// roundTrip is the duration of the first step of the latest connection.
@@ -224,7 +225,7 @@ func (r *race) startAttempt(ctx context.Context, serverIndex int) {
 	ctx, cancel := context.WithCancel(ctx)
 	attempt, timeout := &dialAttempt{serverIndex: serverIndex, cancel: cancel, startTime: time.Now()}, r.computeTimeout()
 	r.attempts = append(r.attempts, attempt)
-	connect := r.servers[serverIndex].Connect
+	pingTimeout := max(minMargin, marginRoundTrips*r.roundTrip)
 	r.running.Go(func() {
 		limited, timer := limitHandshake(ctx, timeout)
 		defer timer.Stop()
@@ -235,11 +236,11 @@ func (r *race) startAttempt(ctx context.Context, serverIndex int) {
 			case <-ctx.Done():
 			}
 		})
-		connection, err := connect(httptrace.WithClientTrace(limited, &httptrace.ClientTrace{ConnectDone: func(_, _ string, err error) {
+		connection, err := r.standby.connect(httptrace.WithClientTrace(limited, &httptrace.ClientTrace{ConnectDone: func(_, _ string, err error) {
 			if err == nil {
 				reportAnswer()
 			}
-		}}))
+		}}), r.servers[serverIndex], serverIndex, pingTimeout)
 		if err != nil {
 			err = cmp.Or(context.Cause(limited), err)
 		}

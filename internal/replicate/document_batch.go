@@ -1,6 +1,8 @@
 package replicate
 
 import (
+	"crypto/sha256"
+
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -11,18 +13,14 @@ type documentBatch struct {
 	inlineBytes int
 
 	documents []protocol.Document
-	sent      []SentDocument
 	// boundaries lists where each segment but the first begins. segmentBytes measures the last one.
-	boundaries   []segmentBoundary
+	boundaries   []int
 	segmentBytes int
 
 	data *protocol.Buffer
 	// plainBytes measures all documents, before compression.
 	plainBytes int
 }
-
-// segmentBoundary holds indexes in documentBatch.documents and documentBatch.sent.
-type segmentBoundary struct{ documentIndex, sentIndex int }
 
 func (e *documentEncoder) newDocumentBatch(inlineBytes int) *documentBatch {
 	return &documentBatch{inlineBytes: inlineBytes, data: e.engine.framer.GetBuffer()}
@@ -32,7 +30,7 @@ func (b *documentBatch) releaseBuffers(framer *protocol.Framer) { framer.PutBuff
 
 func measureDocument(document *protocol.Document) int {
 	const dotBytes = 10
-	size := len(document.Data) + dotBytes*len(document.VersionVector)
+	size := len(document.Data) + sha256.Size*len(document.UnuploadedBlobs) + dotBytes*len(document.VersionVector)
 	for _, channel := range document.Channels {
 		size += len(channel)
 	}
@@ -41,24 +39,23 @@ func measureDocument(document *protocol.Document) int {
 
 // appendDocument starts a new segment if document would take the current one beyond maxSegmentBytes.
 func (b *documentBatch) appendDocument(document *protocol.Document, maxSegmentBytes int) {
-	// The estimate allows for an id or an attestation.
+	// The estimate allows for an id.
 	const overheadBytes = 64
 	size := measureDocument(document)
 	weight := size + overheadBytes
 	if b.segmentBytes > 0 && b.segmentBytes+weight > maxSegmentBytes {
-		b.boundaries, b.segmentBytes = append(b.boundaries, segmentBoundary{len(b.documents), len(b.sent)}), 0
+		b.boundaries, b.segmentBytes = append(b.boundaries, len(b.documents)), 0
 	}
 	b.documents, b.segmentBytes, b.plainBytes = append(b.documents, *document), b.segmentBytes+weight, b.plainBytes+size
 }
 
-// listSegments returns the message of each segment, and what an Attestor needs to know about it.
-func (b *documentBatch) listSegments() (messages []protocol.Message, sent [][]SentDocument) {
-	var start segmentBoundary
-	for _, end := range append(b.boundaries, segmentBoundary{len(b.documents), len(b.sent)}) {
-		messages = append(messages, &protocol.Documents{Documents: b.documents[start.documentIndex:end.documentIndex]})
-		sent, start = append(sent, b.sent[start.sentIndex:end.sentIndex]), end
+// listSegments returns the message of each segment.
+func (b *documentBatch) listSegments() (messages []protocol.Message) {
+	start := 0
+	for _, end := range append(b.boundaries, len(b.documents)) {
+		messages, start = append(messages, &protocol.Documents{Documents: b.documents[start:end]}), end
 	}
-	return messages, sent
+	return messages
 }
 
 // addPlainTransfer copies a transfer into the batch, unless it is owned.

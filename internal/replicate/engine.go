@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -52,6 +53,8 @@ type Tuning struct {
 	DisabledCapabilities protocol.Capabilities
 	// CountIdleProcessors lets the scheduler adapt to the load. It is nil in deterministic tests.
 	CountIdleProcessors func() int
+	// MeasureStarvation returns for how long the process has lacked processor time, or 0. It is nil in deterministic tests.
+	MeasureStarvation func() time.Duration
 	// CountEvent may be nil.
 	CountEvent func(Event)
 }
@@ -63,6 +66,8 @@ type Engine struct {
 	scheduler                                 *scheduler.Scheduler
 	scanLimiter                               scanLimiter
 	hints                                     hintRegistry
+	translations                              translationRegistry
+	standbys                                  standbyRegistry
 	checkpointWriters                         checkpointWriters
 	deltaEncoders                             sync.Pool
 	largeFrames, arrivingFrames               *semaphore.Weighted
@@ -97,6 +102,7 @@ func NewEngine(tuning Tuning) *Engine {
 	e := &Engine{
 		tuning:               tuning,
 		hints:                hintRegistry{byDatabase: make(map[string]*sourceList)},
+		standbys:             standbyRegistry{peers: make(map[peerKey]*peerState), credentialCounts: make(map[credentialKey]int)},
 		checkpointWriters:    checkpointWriters{byKey: make(map[checkpointWriterKey][]*checkpointWriter)},
 		scheduler:            scheduler.New(max(scheduler.MinSlotCount, runtime.GOMAXPROCS(0)-1), tuning.CountIdleProcessors),
 		largeFrames:          semaphore.NewWeighted(largeFrameBudget),

@@ -31,6 +31,8 @@ type failoverState struct {
 	repeatCount int
 	// hasOnlyLocalFailures tells that no packet of the round has reached a server.
 	hasOnlyLocalFailures bool
+	// hasAvoidedSlowServer tells that the round has tried to leave a slow server during a catch-up.
+	hasAvoidedSlowServer bool
 
 	// lostServer has ended a session that had caught up. If it fails again, failoverDelay precedes the others.
 	lostServer    int
@@ -71,7 +73,7 @@ func (c *Client) selectFirstServer() int {
 // would have to compare again everything that has arrived.
 func (c *Client) iterateRound(ctx context.Context, servers []int) iter.Seq[dialResult] {
 	return func(yield func(dialResult) bool) {
-		c.untried, c.repeatCount, c.hasOnlyLocalFailures = servers, 0, true
+		c.untried, c.repeatCount, c.hasOnlyLocalFailures, c.hasAvoidedSlowServer = servers, 0, true, false
 		for previousIndex := -1; len(c.untried) > 0 && ctx.Err() == nil; {
 			failoverDelay := c.failoverDelay
 			for dial := range c.iterateDials(ctx) {
@@ -164,10 +166,19 @@ func (c *Client) pause(ctx context.Context, delay time.Duration) {
 	if c.replacement != nil {
 		return
 	}
+	var alerts chan struct{}
+	if c.standby.current.Load() != nil {
+		alerts = c.standby.suspicions
+	}
 	select {
 	case <-time.After(delay):
+		return
 	case <-c.Wakeups.Edits:
 	case <-c.Wakeups.Checks:
+	case <-alerts:
 	case <-ctx.Done():
+	}
+	if alerts != nil {
+		c.failoverDelay = 0 // Changes wait for this client.
 	}
 }

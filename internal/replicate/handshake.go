@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/portmere/coppice/internal/protocol"
@@ -35,7 +34,7 @@ func (e *Engine) newClientSession(options ClientOptions) *session {
 		s.connection.readTimeout.Store(int64(options.StallTimeout))
 	}
 	s.local.Sends, s.local.Receives = options.Push, options.Pull
-	s.local.Continuous, s.local.Peer = options.Continuous, options.Peer
+	s.local.Continuous, s.local.Peer, s.local.HasCaughtUp = options.Continuous, options.Peer, options.HasCaughtUp
 	s.local.HasOnDemandNodes = s.local.HasOnDemandNodes || options.OnDemand
 	s.local.Subscribed = options.Linked && (options.PullChannels != nil || options.Handle.Database().Subscription() != nil)
 	s.local.RequestedChannels = normalizeChannels(options.PullChannels)
@@ -52,8 +51,12 @@ func (e *Engine) RunServer(ctx context.Context, conn net.Conn, options Options) 
 
 // StartServer is RunServer without a waiting goroutine. It passes the results to onEnd.
 func (e *Engine) StartServer(ctx context.Context, conn net.Conn, options Options, onEnd func(Result, error)) {
-	e.scanLimiter.recordArrival(time.Now())
+	// A promoted standby brings few changes, and a standby sync is routine.
+	if !options.IsPromoted {
+		e.scanLimiter.recordArrival(time.Now())
+	}
 	s := newSession(e, ClientOptions{Options: options})
+	s.connection.unreadBytes = options.FirstBytes
 	s.start(ctx, conn, func(result Result, err error) {
 		if s.peer != nil && s.peer.Continuous {
 			e.continuousCount.Add(-1)
@@ -67,6 +70,8 @@ func (e *Engine) buildHello(options *Options) *protocol.Hello {
 	hello := &protocol.Hello{Name: options.Name, Role: options.Role, ReplicaID: options.ReplicaID}
 	hello.Capabilities = protocol.AllCapabilities &^ e.tuning.DisabledCapabilities
 	hello.HasOnDemandNodes = database.HasOnDemandNodes()
+	hello.KeepsHistory = options.Role != tabletRole && database.KeepsHistory()
+	hello.NeedsWholeIDs = database.NeedsWholeIDs()
 	epochs := database.Epochs()
 	for _, epoch := range epochs[max(0, len(epochs)-protocol.MaxEpochs):] {
 		hello.Epochs = append(hello.Epochs, protocol.Epoch(epoch))
@@ -83,12 +88,10 @@ func (e *Engine) buildHello(options *Options) *protocol.Hello {
 	return hello
 }
 
-const selfSyncReason = "cannot sync with itself"
-
 // IsSelfSync tells whether a server refused a session because it is the client's own database.
 func IsSelfSync(err error) bool {
 	reason, isClose := errors.AsType[*peerCloseError](err)
-	return isClose && strings.HasSuffix(reason.Reason, selfSyncReason)
+	return isClose && reason.Code == protocol.CloseSelfSync
 }
 
 // acceptHello validates the peer's Hello and, on a server, answers it.
@@ -101,7 +104,10 @@ func (s *session) acceptHello(ctx context.Context, message protocol.Message, pro
 		return err
 	}
 	if peer.GetCurrentEpochID() == s.local.GetCurrentEpochID()^s.filterKey {
-		return fmt.Errorf("database %q %s", s.database.Name(), selfSyncReason)
+		return &RefusalError{Code: protocol.CloseSelfSync, Reason: fmt.Sprintf("database %q cannot sync with itself", s.database.Name())}
+	}
+	if !s.isClient && !peer.Peer && peer.Capabilities.Has(protocol.CapabilityVersion5) {
+		defer s.announceSlowHandshake()()
 	}
 	if err := s.expandHello(ctx, peer); err != nil {
 		return err
@@ -125,7 +131,15 @@ func (s *session) acceptHello(ctx context.Context, message protocol.Message, pro
 			return err
 		}
 	}
+	if !peer.Capabilities.Has(protocol.CapabilityVersion5) {
+		s.options.Handle = s.options.Handle.WithoutRouting()
+	}
 	s.peer = peer
+	s.noteWholeIDs(peer.NeedsWholeIDs)
+	s.connection.sendsReasonCodes.Store(s.hasCapability(protocol.CapabilityVersion5))
+	if handle := s.options.Handle; !s.isClient && s.sendsPendingRecords() && handle.Access().IsFull() && handle.Access().Tier == store.TierHub && s.database.Subscription() == nil {
+		s.options.Handle = handle.WithHidden()
+	}
 	s.negotiateHeartbeats()
 	if !s.isClient {
 		if peer.Continuous {
@@ -158,8 +172,11 @@ func (s *session) answerHello(ctx context.Context, proposal *protocol.Proposal) 
 		local.Coverage = &protocol.Coverage{}
 		if peer.Role == tabletRole {
 			local.UnrecoveredHashes = s.database.ListUnrecoveredHashes()
-			if s.options.MayLackAnyDocument || len(local.UnrecoveredHashes) > protocol.MaxUnrecoveredHashes {
+			if s.options.MayLackAnyDocument || len(local.UnrecoveredHashes) >= protocol.MaxUnrecoveredHashes {
 				local.UnrecoveredHashes = []uint64{store.AnyIDHash}
+			}
+			if s.options.MayLackAnyDocument || s.database.MayLackDocumentIn(local.SentChannels) {
+				local.UnrecoveredHashes = append(local.UnrecoveredHashes, store.ListingsHash)
 			}
 		}
 	}
@@ -167,7 +184,8 @@ func (s *session) answerHello(ctx context.Context, proposal *protocol.Proposal) 
 	if local.RolledBack, err = s.detectRollback(); err != nil {
 		return err
 	}
-	if subscribe := s.acceptProposal(proposal); subscribe != nil {
+	local.Hint = s.translateProposal(proposal)
+	if subscribe := s.acceptProposal(proposal); subscribe != nil && local.Hint == 0 {
 		local.AcceptsProposal, s.hasHint = true, subscribe.Push.Hint > 0
 		if err := s.queueSubscribe(subscribe); err != nil {
 			return err
@@ -193,7 +211,7 @@ func (s *session) answerHello(ctx context.Context, proposal *protocol.Proposal) 
 }
 
 // hasCapability tells whether both sides announced capability. The session must be established.
-func (s *session) hasCapability(capability protocol.Capabilities) bool { //nolint:unused,nolintlint // For protocol.CapabilityVersion5.
+func (s *session) hasCapability(capability protocol.Capabilities) bool {
 	return (s.local.Capabilities & s.peer.Capabilities).Has(capability)
 }
 

@@ -9,6 +9,9 @@ import (
 	"github.com/portmere/coppice/internal/protocol"
 )
 
+// IdleHeartbeatInterval is the time between the heartbeats of an idle connection.
+const IdleHeartbeatInterval = longHeartbeatInterval
+
 const (
 	// A server sends heartbeats at the short interval until the client has caught up and asks for
 	// another. Clients always use the long one.
@@ -70,6 +73,8 @@ type heartbeater struct {
 	requestedInterval time.Duration
 	// announcedWindow is the last Heartbeat.ReconnectMilliseconds.
 	announcedWindow time.Duration
+	// setFlags completes a server's heartbeat. It is nil if the peer takes no flags.
+	setFlags func(*protocol.Heartbeat)
 }
 
 // update applies change, and advances the timer if that makes a heartbeat due earlier.
@@ -124,6 +129,9 @@ func (h *heartbeater) takeDueHeartbeat(window time.Duration) *protocol.Heartbeat
 		return nil
 	}
 	heartbeat := &protocol.Heartbeat{IntervalSeconds: uint64(h.requestedInterval / time.Second)}
+	if h.setFlags != nil {
+		h.setFlags(heartbeat)
+	}
 	h.requestedInterval = 0
 	if h.isServer && window > minBackoff {
 		h.announcedWindow, heartbeat.ReconnectMilliseconds = window, uint64(window.Milliseconds())
@@ -167,14 +175,22 @@ func (h *heartbeater) stop() {
 // negotiateHeartbeats follows the peer's Hello.
 func (s *session) negotiateHeartbeats() {
 	if h := &s.connection.heartbeater; !s.isClient {
-		h.update(func() { h.heartbeatSchedule = heartbeatSchedule{interval: shortHeartbeatInterval, isServer: true} })
+		h.update(func() {
+			h.heartbeatSchedule = heartbeatSchedule{interval: shortHeartbeatInterval, isServer: true}
+			if s.hasCapability(protocol.CapabilityVersion5) && !s.peer.Peer {
+				h.setFlags = s.setHeartbeatFlags
+			}
+		})
 	} else if m := s.connection.monitor; m != nil {
 		m.update(func() { m.heartbeatSchedule = heartbeatSchedule{interval: shortHeartbeatInterval, isServer: true} })
 	}
 }
 
-// handleHeartbeat handles a client's request for an interval, and the server's confirmation.
+// handleHeartbeat handles a client's request for an interval, the server's confirmation, and a gateway's IsBusy.
 func (s *session) handleHeartbeat(m *protocol.Heartbeat) {
+	if m.IsBusy && s.syncsShard() && s.peer.Role == depotRole {
+		s.engine.scanLimiter.recordBusyGateway(time.Now())
+	}
 	if m.IntervalSeconds == 0 {
 		return
 	}

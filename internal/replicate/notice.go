@@ -8,15 +8,17 @@ import (
 	"github.com/portmere/coppice/internal/protocol"
 )
 
-// The reasons that a server gives in a Notice in place of its upstream's.
-const (
-	// ReasonWithheld is for a client that may write the document, but is not known to hold or read it.
-	ReasonWithheld = "refused by the server's upstream; the server's status has the reason"
-	// ReasonChangedSinceRefusal is no refusal of the current state.
-	ReasonChangedSinceRefusal = "the server's upstream has refused an earlier state, and has not answered the current one"
-	// ReasonUnverified is no known refusal either. The client gives it for a document that a truncated notice may omit.
-	ReasonUnverified = "the server's upstream has refused more documents than the server can name, perhaps also this one"
-)
+// noticeReasons has the texts of the codes that a Notice has in place of the upstream's. A node of release 0.4.0 compares them.
+var noticeReasons = map[protocol.ReasonCode]string{
+	protocol.ReasonWithheld:            "refused by the server's upstream; the server's status has the reason",
+	protocol.ReasonChangedSinceRefusal: "the server's upstream has refused an earlier state, and has not answered the current one",
+	protocol.ReasonUnverified:          "the server's upstream has refused more documents than the server can name, perhaps also this one",
+}
+
+// NewNoticeEntry takes ReasonWithheld, ReasonChangedSinceRefusal or ReasonUnverified as code.
+func NewNoticeEntry(id string, code protocol.ReasonCode) Deferral {
+	return Deferral{ID: id, Reason: noticeReasons[code], Code: code}
+}
 
 // StatusCallbacks exchange what a node needs to report a true status. Each is optional.
 type StatusCallbacks struct {
@@ -24,6 +26,8 @@ type StatusCallbacks struct {
 	OnSubscribe func(position uint64)
 	// OnIntactHistory precedes Options.OnHello on a client whose checkpoint is valid in the server's feed.
 	OnIntactHistory func()
+	// OnUploadDropped reports that a client has dropped edits which it had uploaded, because of the server's change at sequence.
+	OnUploadDropped func(server *protocol.Hello, sequence uint64)
 	// OnNotice reports each notice of a server. The first precedes every acknowledgement.
 	OnNotice func(*protocol.Notice)
 	// StartNotices runs on a server whose client accepts notices, and must send the first before it
@@ -82,7 +86,7 @@ func (s *session) resolveWritableHashes(m *protocol.Notice) error {
 		return found
 	})
 	for _, id := range ids {
-		m.Refused = append(m.Refused, protocol.Deferral{ID: id, Reason: ReasonWithheld})
+		m.Refused = append(m.Refused, protocol.Deferral(NewNoticeEntry(id, protocol.ReasonWithheld)))
 	}
 	return err
 }
@@ -99,15 +103,10 @@ func (s *session) addUnverifiedEdits(m *protocol.Notice) error {
 	ids, err := s.database.ListHiddenEdits()
 	for _, id := range ids {
 		if !isListed[id] {
-			m.Refused = append(m.Refused, protocol.Deferral{ID: id, Reason: ReasonUnverified})
+			m.Refused = append(m.Refused, protocol.Deferral(NewNoticeEntry(id, protocol.ReasonUnverified)))
 		}
 	}
 	return err
-}
-
-// IsUndecided tells that an entry of a Notice makes its document pending, and not refused.
-func (s Deferral) IsUndecided() bool {
-	return s.Reason == ReasonChangedSinceRefusal || s.Reason == ReasonUnverified
 }
 
 // reportIntactHistory takes the server's Hello before the session is established.

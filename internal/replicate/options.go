@@ -27,6 +27,12 @@ type Options struct {
 	MayLackAnyDocument bool
 	// Uncompressed saves processor time on a connection inside one process.
 	Uncompressed bool
+	// OffersStandby is that of a server's protocol.Heartbeat.
+	OffersStandby bool
+	// FirstBytes is the start of the stream, which Engine.AwaitSession has read.
+	FirstBytes []byte
+	// IsPromoted tells that the stream began as a standby.
+	IsPromoted bool
 
 	// OnHello runs before anything is merged. An error refuses the session; see RefusalError.
 	OnHello func(peer *protocol.Hello) error
@@ -34,13 +40,15 @@ type Options struct {
 	OnAcknowledgement func(*protocol.Acknowledgement)
 	// OnProgress reports every change of progress. Calls are serialized.
 	OnProgress func(Progress)
+	// IssueSequenceProof returns the proof that must precede a server's next frame, or nil if the previous one covers it. Calls are serialized.
+	IssueSequenceProof func() *protocol.SequenceProof
+	// OnSequenceProof runs on a client before it reads the frames that proof covers.
+	OnSequenceProof func(server *protocol.Hello, proof *protocol.SequenceProof)
 	// GetReplicas tells which states the hubs hold, which permits the peer to drop them.
 	GetReplicas func() protocol.Replicas
 	// AreAttachmentsPaused, if it is not nil and returns true, defers every document that needs content to move.
 	AreAttachmentsPaused func() bool
 	StatusCallbacks
-	// Attestor may be nil.
-	Attestor Attestor
 }
 
 // ClientOptions configures the side that opened the connection.
@@ -54,6 +62,8 @@ type ClientOptions struct {
 	// Linked tells that the server is a configured upstream or peer of the database, whose
 	// subscription must be within PullChannels. Only such a server can make this node drop documents.
 	Linked bool
+	// HasCaughtUp is that of protocol.Hello.
+	HasCaughtUp bool
 	// OnDemand merges leaves without their attachments. It needs Linked.
 	OnDemand bool
 	// Peer tells that the server is another hub.
@@ -66,18 +76,20 @@ type ClientOptions struct {
 	// UploadedSequence is the sequence number up to which an upstream has acknowledged the
 	// feed. Later local edits are the offline edits of a linked session.
 	UploadedSequence uint64
+	// IsFromServer, if not nil, reports whether a server that has sent the state of entry is still known to hold it.
+	IsFromServer func(entry store.Entry) bool
 	// OnUploaded reports a later UploadedSequence, for which a one-shot session awaits no acknowledgement.
 	OnUploaded func(sequence uint64)
+	// IsOvertaken, if not nil, reports that later local changes exist, which a continuous session of the same link is sending.
+	// A one-shot sync then ends with the changes that preceded it, and leaves their results and history records to that session.
+	// Once it has reported true, it must keep doing so.
+	IsOvertaken func() bool
 	// StallTimeout bounds silence from the server until the session has caught up.
 	// Zero selects the long timeout of an idle session.
 	StallTimeout time.Duration
 }
 
-// Deferral names a document that was offered but not merged.
-type Deferral struct {
-	ID     string `json:"id"`
-	Reason string `json:"reason"`
-}
+func (o *ClientOptions) isOvertaken() bool { return o.IsOvertaken != nil && o.IsOvertaken() }
 
 // Progress is the state of a session. Pull is what this node receives, on either side.
 type Progress struct {
@@ -96,6 +108,8 @@ type Progress struct {
 	isServerPartial, hasRelayedRefusals bool
 	// expectedCount is a lower bound of the documents to pull, known before they are requested.
 	expectedCount int64
+	// pulledSequence is the acknowledged position of the pull, and awaitedSequence that of awaitMerges.
+	pulledSequence, awaitedSequence uint64
 	// settledWork measures what was done when both directions were last settled, if hasSettled.
 	settledWork        int64
 	hasSettled, isPeer bool

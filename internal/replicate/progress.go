@@ -96,6 +96,10 @@ func (p Progress) Percent() int {
 	if p.Pull.lacksTotal && !p.Pull.Settled || p.Push.lacksTotal && !p.Push.Settled && !p.isPeer {
 		return 0
 	}
+	// The peer has not yet counted what this node has sent.
+	if !p.Push.Settled && p.Push.Total == 0 && p.Push.unreportedCount > 0 {
+		return 0
+	}
 	done, total := p.Pull.measureDone()+p.Push.measureDone(), max(p.Pull.measureTotal(), p.expectedCount*documentWorkBytes)+p.Push.measureTotal()
 	return int(min(max(99*(done-p.settledWork)/max(1, total-p.settledWork), 0), 99))
 }

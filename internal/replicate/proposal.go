@@ -2,7 +2,6 @@ package replicate
 
 import (
 	"context"
-	"maps"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -64,7 +63,7 @@ func (s *session) prepareClient(ctx context.Context, serverName string) (err err
 	}
 	p := &proposal{sources: sourceList{key: formatKey(sourcesPrefix+getNamespace(s.options.Handle.Access()), xxh3.HashString(serverName)^s.filterKey)}}
 	if s.options.Linked {
-		p.sources.key = checkpointPrefix + linkSources + "sources"
+		p.sources.key = s.options.Handle.Shard().QualifyName(checkpointPrefix + linkSources + "sources")
 	}
 	p.message.Request = s.buildPushRequest()
 	value, err := s.database.GetMetadata(p.sources.key)
@@ -98,29 +97,31 @@ func (s *session) proposeSource(p *proposal, source protocol.Source) error {
 	if err != nil {
 		return err
 	}
-	if source.Hint > c.highWatermark && s.canVerifyHint() {
-		// The server must mention the documents that an interrupted pull has deferred, as it does the edited ones.
-		edits := &p.message.Request.Edits
-		for _, entry := range c.listDeferred(protocol.MaxEdits - len(*edits)) {
-			*edits = append(*edits, hashID(entry.ID))
-		}
-		slices.Sort(*edits)
+	if source.Hint > c.highWatermark && s.canVerifyHint() && (c.highWatermark == 0 || !s.prefersCheckpoint) {
+		p.message.Request.Edits = appendDeferredHashes(p.message.Request.Edits, c)
 		p.message.Positions, p.checkpoints = append(p.message.Positions, protocol.ProposedPosition{Source: source, HighWatermark: source.Hint}), append(p.checkpoints, nil)
 		return nil
 	}
 	position := protocol.ProposedPosition{Source: protocol.Source{EpochID: source.EpochID, Base: c.delivery.feedEnd}, HighWatermark: c.highWatermark}
 	if channels := s.local.RequestedChannels; channels != nil {
-		position.Cursors = encodeCursors(buildCursors(channels, c.positions))
+		position.Cursors = encodeCursors(buildCursors(channels, c.indexPositions()))
 	} else {
 		// The server's grants decide the channels, so no position may stand for unlisted ones.
-		for _, channel := range slices.Sorted(maps.Keys(c.positions)) {
-			position.Cursors = append(position.Cursors, protocol.Cursor{Channel: channel, After: c.positions[channel]})
-		}
+		position.Cursors = c.listPositions(len(c.positions))
 	}
 	if c.highWatermark > 0 && len(position.Cursors) <= maxProposedCursors {
 		p.message.Positions, p.checkpoints = append(p.message.Positions, position), append(p.checkpoints, c)
 	}
 	return nil
+}
+
+// appendDeferredHashes extends PushRequest.Edits for a hint. The server must mention the documents that an interrupted pull has deferred, as it does the edited ones.
+func appendDeferredHashes(edits []uint64, c *checkpoint) []uint64 {
+	for _, entry := range c.listDeferred(protocol.MaxEdits - len(edits)) {
+		edits = append(edits, hashID(entry.ID))
+	}
+	slices.Sort(edits)
+	return edits
 }
 
 // buildEarlyData prepares the session, and encodes its Hello and a Proposal that names a position.
@@ -156,6 +157,9 @@ func (s *session) selectCheckpoint() (c *checkpoint, request *protocol.PushReque
 	}
 	if c == nil {
 		c, err = s.loadCheckpoint()
+	}
+	if hint := s.peer.Hint; err == nil && s.proposal != nil && !s.peer.AcceptsProposal && hint > max(c.highWatermark, request.Hint) && s.canVerifyHint() {
+		request.Hint, request.Base, request.Edits = hint, hint, appendDeferredHashes(slices.Clone(request.Edits), c)
 	}
 	if err == nil && request.Hint == 0 {
 		request.Base = c.delivery.feedEnd

@@ -121,7 +121,7 @@ func (s *session) dispatch(ctx context.Context, message protocol.Message, isLarg
 	case *protocol.Heartbeat:
 		s.handleHeartbeat(m)
 		return nil
-	case *protocol.Offers, *protocol.Changes, *protocol.Attestations, *protocol.Documents, *protocol.Chunk:
+	case *protocol.Offers, *protocol.Changes, *protocol.Attestations, *protocol.Documents, *protocol.Chunk, *protocol.History:
 		if s.local.Receives {
 			if err := s.passToReceiver(ctx, message); err != nil || !isLarge {
 				return err
@@ -181,6 +181,9 @@ func (s *session) passToSender(ctx context.Context, message protocol.Message) er
 		if m.Through > s.offeredThrough.Load() {
 			return newUnexpectedError(m)
 		}
+		s.noteWholeIDs(m.NeedsWholeIDs)
+		s.acknowledgementTimer.Load().recordAcknowledgement(m)
+		s.awaitMerges(m.MergedSequence)
 		if s.options.OnAcknowledgement != nil {
 			s.options.OnAcknowledgement(m)
 		}
@@ -206,6 +209,8 @@ func (s *session) passToSender(ctx context.Context, message protocol.Message) er
 		return s.queueSubscribe(m)
 	case *protocol.Filter:
 		return s.acceptFilter(s.peer, m)
+	case *protocol.HistoryPosition:
+		s.awaitMerges(m.MergedSequence)
 	case *protocol.Resend:
 	case *protocol.Request:
 		for _, item := range m.Items {

@@ -30,6 +30,7 @@ type receiver struct {
 	requests     *requestQueue
 	pages        *pageReceiver
 	replies      *replyHandler
+	history      *historyReceiver
 
 	flushTimer            <-chan time.Time
 	publishedCounts       protocol.Counts
@@ -38,7 +39,7 @@ type receiver struct {
 
 // newReceiver must precede the start of the session's goroutines.
 func newReceiver(s *session) *receiver {
-	r := &receiver{session: s, checkpoint: &checkpointer{session: s}}
+	r := &receiver{session: s, checkpoint: &checkpointer{session: s}, history: &historyReceiver{session: s}}
 	staging, removals := &stagingArea{session: s, checkpoint: r.checkpoint}, &removalRepeater{session: s}
 	r.merges = &mergePipeline{session: s, onMerged: r.recordMerge}
 	r.retries = &retryQueue{session: s, checkpoint: r.checkpoint}
@@ -52,7 +53,6 @@ func newReceiver(s *session) *receiver {
 		session: s, checkpoint: r.checkpoint, merges: r.merges, retries: r.retries, acknowledger: r.acknowledger, requests: r.requests,
 	}
 	r.replies = &replyHandler{session: s, checkpoint: r.checkpoint, merges: r.merges, retries: r.retries, removals: removals, downloads: r.downloads, requests: r.requests, pages: r.pages}
-	s.options.Handle = s.options.Handle.WithAttestations(r.downloads.findAttestations)
 	return r
 }
 
@@ -82,13 +82,16 @@ func (r *receiver) runStep(ctx context.Context) error {
 	if err := r.waitForEvent(ctx); err != nil {
 		return err
 	}
-	return r.advance(ctx)
+	if err := r.advance(ctx); err != nil {
+		return err
+	}
+	return r.history.answerMessage()
 }
 
 // isIdle tells that every source of waitForEvent is absent or wakes receiverWake, and that none is ready.
 func (r *receiver) isIdle() bool {
 	timer := cmp.Or(r.retries.space.pollTimer, r.retries.timer, r.acknowledger.reportTimer, r.acknowledger.rangeTimer, r.fetches.busyTimer, r.downloads.getRestoreSignal(), r.flushTimer)
-	return timer == nil && !r.fetches.hasBackgroundFetches() && r.merges.getOldestMergeDone() == nil && r.announcedCount.Load() == 0 &&
+	return timer == nil && r.history.policyChange == nil && r.history.storeResult == nil && !r.fetches.hasBackgroundFetches() && r.merges.getOldestMergeDone() == nil && r.announcedCount.Load() == 0 &&
 		!notify.IsClosed(r.retries.lostAttachments) && !r.acknowledger.replicaLoss.isSet()
 }
 
@@ -139,7 +142,7 @@ func (r *receiver) subscribe(ctx context.Context) error {
 	r.startSender()
 	r.requests.listsShortPaths = r.options.Linked && r.local.Role == tabletRole
 	r.downloads.unrestoredIDs, err = r.retries.resumeRound()
-	if err := cmp.Or(err, r.downloads.restoreDownloads(ctx)); err != nil {
+	if err := cmp.Or(err, r.history.sendCheckpoint(), r.downloads.restoreDownloads(ctx)); err != nil {
 		return err
 	}
 	return r.advance(ctx)
@@ -202,6 +205,10 @@ func (r *receiver) waitForEvent(ctx context.Context) error {
 		r.fetches.requeueBusyFetches()
 	case <-r.downloads.getRestoreSignal():
 		return r.downloads.restoreDownloads(ctx)
+	case err := <-r.history.storeResult:
+		return r.history.finishMessage(err)
+	case <-r.history.policyChange:
+		return r.history.sendCheckpoint()
 	case <-r.flushTimer:
 		return r.flushProgress(false)
 	case <-ctx.Done():
@@ -215,6 +222,7 @@ func (r *receiver) handlePeerEnd() error { return cmp.Or(r.finishWork(), r.peerE
 
 // finishWork makes everything that has arrived count for the next session.
 func (r *receiver) finishWork() error {
+	_ = r.history.waitForMessage() // The peer sends unanswered records again.
 	if err := r.merges.finishMerges(); err != nil || !r.checkpoint.isLoaded() {
 		return err
 	}
@@ -237,15 +245,17 @@ func (r *receiver) flushProgress(isFinal bool) error {
 func (r *receiver) handleMessage(ctx context.Context, message protocol.Message) error {
 	switch m := message.(type) {
 	case nil:
-		return r.merges.finishMerges()
+		return cmp.Or(r.merges.finishMerges(), r.history.waitForMessage())
 	case *protocol.Offers:
 		return r.pages.handleOffers(ctx, m)
 	case *protocol.Changes:
 		return r.pages.handleChanges(ctx, m)
 	case *protocol.Attestations:
-		return r.downloads.handleAttestations(ctx, m)
+		return nil
 	case *protocol.Documents:
 		return r.replies.handleDocuments(ctx, m)
+	case *protocol.History:
+		return r.history.handleHistory(ctx, m)
 	case *protocol.Chunk:
 		return r.fetches.handleChunk(ctx, m)
 	}

@@ -58,21 +58,29 @@ func (a *acknowledger) acknowledge(settled bool, delivery *protocol.Delivery) er
 	if a.checkpoint.position.PageCount == a.sent.PageCount && !newlySettled && !hasStaleCount && !hasDelivered {
 		return nil
 	}
+	mergedSequence := a.mergedSequence.Load()
 	if err := a.checkpoint.save(false); err != nil {
 		return err
+	}
+	if mergedSequence > a.database.DurableSequence() {
+		if err := a.database.WaitUntilDurable(); err != nil {
+			return err
+		}
 	}
 	if a.checkpoint.feedComplete && !a.checkpoint.feedAcknowledged {
 		a.checkpoint.feedAcknowledged = true
 		a.recordFeedEnd()
 	}
 	message := a.checkpoint.position
-	message.Settled = settled
+	message.Settled, message.MergedSequence = settled, a.announceMerges(mergedSequence)
+	message.HasSupersededLeaf = message.HasSupersededLeaf || message.MergedSequence != mergedSequence // A tablet of 0.4.0 syncs again.
 	message.Deferred = a.listReportedDeferred(settled)
 	message.DeferredCount = uint64(a.checkpoint.countDeferred())
 	if settled && uint64(len(message.Deferred)) < message.DeferredCount {
 		message.PendingCount = new(uint64(a.checkpoint.countPending()))
 	}
 	message.HasRanges = a.sendsRanges() && a.checkpoint.unlistedCount == 0
+	message.NeedsWholeIDs = a.isBetweenServers() && a.database.NeedsWholeIDs()
 	a.addReplicaReport(&message)
 	message.Delivery = delivery
 	if hasDelivered {
@@ -93,7 +101,7 @@ func (a *acknowledger) acknowledge(settled bool, delivery *protocol.Delivery) er
 		allDeferred = ConvertDeferred(a.checkpoint.listDeferred(len(a.checkpoint.deferred)))
 	}
 	a.updateProgress(func(p *Progress) {
-		p.Pull.allDeferred = allDeferred
+		p.Pull.allDeferred, p.pulledSequence = allDeferred, message.Through
 		p.Pull.Settled, p.Pull.hasInitialChanges, p.Pull.drainTime = settled, hasInitialChanges, time.Now().Add(bufferDrainDelay)
 		a.deliveries.recordDelivery(&a.deliveries.pull, &p.Pull, delivery)
 		p.Pull.Deferred, p.Pull.DeferredCount = ConvertDeferred(message.Deferred), a.checkpoint.countDeferred()
@@ -135,21 +143,25 @@ func (a *acknowledger) addReplicaReport(message *protocol.Acknowledgement) {
 	}
 }
 
-func (a *acknowledger) isBetweenFullReplicas() bool {
-	return a.local.Role == "hub" && a.peer.Role == "hub" && a.database.Subscription() == nil && a.peer.HeldChannels == nil && a.local.RequestedChannels == nil && a.peer.RequestedChannels == nil
+func (s *session) isBetweenFullReplicas() bool {
+	return s.local.Role == "hub" && s.peer.Role == "hub" && s.database.Subscription() == nil && s.peer.HeldChannels == nil && s.local.RequestedChannels == nil && s.peer.RequestedChannels == nil
 }
 
 // buildReport also arranges the next call of repeatReport: after delay if the report may improve, and when it is withdrawn.
 func (a *acknowledger) buildReport(storedSequence uint64, delay time.Duration) *protocol.ReplicaReport {
 	a.replicaLoss.follow(a.database.WatchReplicaLoss(), a.receiverWake.Wake)
 	report := &protocol.ReplicaReport{StoredSequence: storedSequence}
-	if a.isBetweenFullReplicas() {
-		report.StoredSequence, report.Replicas.Excluded = 0, a.database.ListDamagedDocuments(protocol.MaxExclusions)
+	isBetweenFullReplicas := a.isBetweenFullReplicas()
+	if isBetweenFullReplicas {
+		report.Replicas.Excluded = a.database.ListDamagedDocuments(protocol.MaxExclusions)
 	} else {
 		report.Replicas = a.limitExclusions(a.options.GetReplicas())
 	}
+	if !a.hasCapability(protocol.CapabilityVersion5) {
+		report.Replicas.BackupSequence = 0
+	}
 	a.reportTimer, a.reportDelay = nil, delay
-	if report.Replicas.Sequence < report.StoredSequence || len(report.Replicas.Excluded) > 0 {
+	if !isBetweenFullReplicas && report.Replicas.Sequence < report.StoredSequence || len(report.Replicas.Excluded) > 0 {
 		a.reportTimer = time.After(delay)
 	}
 	return report

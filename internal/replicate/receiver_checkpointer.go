@@ -1,9 +1,10 @@
 package replicate
 
 import (
+	"slices"
+
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/store"
-	"slices"
 )
 
 // checkpointer moves the checkpoint of a pull, and counts what the session has merged.
@@ -18,6 +19,8 @@ type checkpointer struct {
 	hint *unverifiedHint
 	// peerHints belongs to the latest page that reached the end of the feed.
 	peerHints []protocol.Source
+	// upstreamSamples is nil until recordSample has run.
+	upstreamSamples *upstreamSamples
 	// recordsDigests tells that session.peerDigests is being filled.
 	recordsDigests bool
 	// withheldPosition, unless 0, is where the checkpoint moves once the backlog is no longer full.
@@ -44,7 +47,7 @@ func (c *checkpointer) finishPull() {
 
 // convertDocument returns false if the reply has nothing to merge.
 func (c *checkpointer) convertDocument(document *protocol.Document) (store.Incoming, bool) {
-	if isWithheld := document.Kind == protocol.KindAbsent || document.Kind == protocol.KindRemoval; isWithheld && c.isClient && c.deferred[document.ID] != "" {
+	if isWithheld := document.Kind == protocol.KindAbsent || document.Kind == protocol.KindRemoval; isWithheld && c.isClient && c.deferred[document.ID].code != "" {
 		// The document leaves the checkpoint unmerged. It may be in a channel that the server sends again later.
 		c.restrictPositions(c.cursors)
 	}
@@ -53,7 +56,7 @@ func (c *checkpointer) convertDocument(document *protocol.Document) (store.Incom
 		c.highWatermark = max(c.highWatermark, document.Sequence)
 		return store.Incoming{ID: document.ID, Removal: c.decodeRemoval(document)}, c.local.Subscribed || document.Discarded && followsDiscards(c.local)
 	}
-	return store.Incoming{ID: document.ID, Transfer: document.Data}, document.Kind == protocol.KindTransfer
+	return store.Incoming{ID: document.ID, Transfer: document.Data, UnuploadedBlobs: document.UnuploadedBlobs}, document.Kind == protocol.KindTransfer
 }
 
 func (c *checkpointer) countChanges(results []store.MergeResult) {
@@ -105,10 +108,7 @@ func (c *checkpointer) releasePosition() {
 		return
 	}
 	advanceCursors(c.cursors, through)
-	for _, cursor := range c.cursors {
-		c.isChanged = c.isChanged || c.positions[cursor.Channel] != cursor.After
-		c.positions[cursor.Channel] = cursor.After
-	}
+	c.isChanged = c.setPositions(c.cursors) || c.isChanged
 }
 
 // load selects the checkpoint, and returns the request for pushed pages if the peer can serve one.
@@ -117,7 +117,7 @@ func (c *checkpointer) load() (push *protocol.PushRequest, err error) {
 		return nil, err
 	}
 	c.rewindToUnlistedRefusals()
-	c.cursors = buildCursors(c.peer.SentChannels, c.positions)
+	c.cursors = buildCursors(c.peer.SentChannels, c.indexPositions())
 	for _, cursor := range c.cursors {
 		// A channel that is new to the session has not reached the stored end of the feed.
 		c.delivery.feedEnd = min(c.delivery.feedEnd, cursor.After)
@@ -133,7 +133,12 @@ func (c *checkpointer) save(isFinal bool) error {
 		return err
 	}
 	c.recordSources()
-	return c.saveCheckpoint(c.checkpoint, isFinal)
+	if err := c.saveCheckpoint(c.checkpoint, isFinal); err != nil {
+		return err
+	}
+	c.recordTranslation()
+	c.recordSample()
+	return nil
 }
 
 // completePage follows the merge of page and of all pages before it.

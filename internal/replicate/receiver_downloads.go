@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
+	"slices"
 	"time"
 
 	"github.com/portmere/coppice/internal/protocol"
@@ -35,7 +35,6 @@ type downloadManager struct {
 	queuedStateBytes int64
 	// unrestoredIDs lists the documents that an earlier session left in transfer.
 	unrestoredIDs []string
-	attestations  map[string][]store.Attestation // by document id
 }
 
 // download is a document that one reply could not deliver. Its state is staged, having come with
@@ -50,6 +49,8 @@ type download struct {
 	missingBodies []revtree.RevisionID
 	// hasFetchedMissing tells that the staged state was merged once, and lacked something.
 	hasFetchedMissing bool
+	// version is store.MergeResult.VersionVector of the staged state.
+	version revtree.VersionVector
 	// isRestored tells that the state is from an earlier session.
 	isRestored bool
 	// isFirstAttempt tells that the document was not deferred before.
@@ -61,6 +62,8 @@ type download struct {
 	unobtainable   []store.SoughtAttachment
 	// isAbsenceUnconfirmed is store.MergeBatch.IsAbsenceUnconfirmed.
 	isAbsenceUnconfirmed bool
+	// uploadedBlobs lists those of store.Incoming.UnuploadedBlobs that a hub has received since.
+	uploadedBlobs [][32]byte
 	// isRemoved tells that the download has ended. Its fetches may still be unanswered.
 	isRemoved bool
 }
@@ -72,7 +75,7 @@ func (m *downloadManager) startDownload(id string) *download {
 		return nil
 	}
 	d := m.addDownload(id)
-	d.isFirstAttempt = m.checkpoint.deferred[id] == ""
+	d.isFirstAttempt = m.checkpoint.deferred[id].code == ""
 	m.checkpoint.markPending(id)
 	m.retries.recordDeferral(id, reasonIncomplete)
 	return d
@@ -108,7 +111,7 @@ func (m *downloadManager) isFull() bool {
 // fetchState downloads a state of about length bytes.
 func (m *downloadManager) fetchState(id string, haveSet []byte, length int64) {
 	if d := m.startDownload(id); d != nil {
-		m.queueStateFetch(d, haveSet, length)
+		m.queueStateFetch(d, m.retries.buildFetchRequest(id, haveSet, length), length)
 	}
 }
 
@@ -139,7 +142,7 @@ func (m *downloadManager) fetchMissing(d *download, result *store.MergeResult) {
 		m.failDownload(d, errors.Join(err, d.failure))
 		return
 	}
-	d.hasFetchedMissing, d.missingBodies, d.claimedChannel = true, result.MissingBodies, result.ClaimedChannel
+	d.hasFetchedMissing, d.missingBodies, d.claimedChannel, d.version = true, result.MissingBodies, result.ClaimedChannel, result.VersionVector
 	m.fetches.queueBodyFetch(d)
 	for _, attachment := range result.MissingBlobs {
 		m.fetches.queueFetch(&fetch{download: d, attachment: attachment}, attachment.Length)
@@ -222,7 +225,7 @@ func (m *downloadManager) mergeDownloads(ctx context.Context) error {
 }
 
 func (m *downloadManager) mergeDownload(ctx context.Context, d *download) error {
-	result, isCurrent, err := m.mergeStagedState(ctx, d.id, d.unobtainable, d.isAbsenceUnconfirmed)
+	result, isCurrent, err := m.mergeStagedState(ctx, d)
 	if err != nil {
 		return err
 	}
@@ -231,7 +234,7 @@ func (m *downloadManager) mergeDownload(ctx context.Context, d *download) error 
 	case d.isRemoved:
 	case result.IsIncomplete:
 		m.fetchMissing(d, &result)
-	case result.Err == nil && isCurrent && !result.NeedsFingerprints:
+	case result.Err == nil && isCurrent:
 		m.finishDocument(d.id)
 	case result.Err == nil:
 		m.requestMergedDocument(d.id, &result)
@@ -245,34 +248,37 @@ func (m *downloadManager) mergeDownload(ctx context.Context, d *download) error 
 	return nil
 }
 
-// requestMergedDocument follows the merge of a state that was outdated, or lacked its fingerprints.
+// requestMergedDocument follows the merge of a state that was outdated.
 func (m *downloadManager) requestMergedDocument(id string, result *store.MergeResult) {
 	m.discardDownload(id)
 	if result.Changed && m.local.Continuous {
 		delete(m.retries.attempts, id)
 	}
-	m.retries.retryNow(id, reasonStaleHaveSet, func(a *attempt) { a.needsFingerprints = a.needsFingerprints || result.NeedsFingerprints })
+	m.retries.retryNow(id, reasonStaleHaveSet, nil)
 }
 
 // senderError is usually transient: the document changed after it was offered.
-type senderError struct{ reason string }
+type senderError struct {
+	reason    string
+	isCorrupt bool
+}
 
-func (e *senderError) Error() string { return senderErrorPrefix + e.reason }
+func (e *senderError) Error() string { return "the sender cannot read it: " + e.reason }
 
 func (m *downloadManager) failDownload(d *download, err error) {
 	isOutdated := d.isRestored || m.checkpoint.stagedStates[d.id] == 0 && d.hasFetchedMissing
 	m.abandonDownload(d, err)
-	reason := "transfer of an attachment or body failed: " + err.Error()
+	failure := fmt.Errorf("transfer of an attachment or body failed: %w", err)
 	switch {
 	case errors.Is(err, store.ErrDiskFull):
-		m.retries.refuseDocument(d.id, err.Error())
+		m.retries.refuseDocument(d.id, err)
 	// A sender that has lost the content would fail each immediate retry too.
-	case !errors.As(err, new(*senderError)), !d.isRestored && strings.Contains(err.Error(), store.ErrCorruption.Error()):
-		m.retries.refuseDocument(d.id, reason)
+	case !errors.As(err, new(*senderError)), !d.isRestored && isLostOnSender(err):
+		m.retries.refuseDocument(d.id, failure)
 	case isOutdated:
 		m.retries.retryNow(d.id, reasonStaleHaveSet, nil)
 	default:
-		m.retries.retryNow(d.id, reason, func(a *attempt) { a.count += maxAttempts / 4 })
+		m.retries.retryNow(d.id, describeError(failure, deferralErrors), func(a *attempt) { a.count += maxAttempts / 4 })
 	}
 }
 
@@ -295,7 +301,7 @@ func (m *downloadManager) discardDownload(id string) {
 
 func (m *downloadManager) clearDeferred(id string) {
 	if _, found := m.checkpoint.deferred[id]; found {
-		m.checkpoint.setDeferral(id, "")
+		m.checkpoint.setDeferral(id, deferralReason{})
 		m.checkpoint.delivery.removePending(id)
 		m.discardDownload(id)
 		m.options.Handle.ReleaseDownloads(id)
@@ -329,8 +335,9 @@ func (m *downloadManager) queueStateFetch(d *download, haveSet []byte, length in
 }
 
 // mergeStagedState also tells whether that state includes every change that the peer has offered.
-func (m *downloadManager) mergeStagedState(ctx context.Context, id string, unobtainable []store.SoughtAttachment, isAbsenceUnconfirmed bool) (result store.MergeResult, isCurrent bool, err error) {
-	err = useStagedTransfer(ctx, m.staging, id, stateItemName, func(header *itemHeader, attestations *protocol.Attestations, message *protocol.Documents) error {
+func (m *downloadManager) mergeStagedState(ctx context.Context, d *download) (result store.MergeResult, isCurrent bool, err error) {
+	id := d.id
+	err = useStagedTransfer(ctx, m.staging, id, stateItemName, func(header *itemHeader, _ *protocol.Attestations, message *protocol.Documents) error {
 		isCurrent = header.getDigest() == m.checkpoint.stagedStates[id]
 		if len(message.Documents) != 1 {
 			result.Err = fmt.Errorf("%w: a staged transfer of %d documents", protocol.ErrMalformed, len(message.Documents))
@@ -339,20 +346,16 @@ func (m *downloadManager) mergeStagedState(ctx context.Context, id string, unobt
 		document := &message.Documents[0]
 		document.ID = id
 		if document.Kind == protocol.KindFailure {
-			result.Err = &senderError{string(document.Data)}
+			result.Err = &senderError{reason: string(document.Data)}
 		}
 		incoming, isMergeable := m.checkpoint.convertDocument(document)
 		if !isMergeable {
 			return nil
 		}
-		if len(attestations.Signed) > 0 {
-			if err := m.handleAttestations(ctx, attestations); err != nil {
-				return err
-			}
-		}
+		incoming.UnuploadedBlobs = slices.DeleteFunc(incoming.UnuploadedBlobs, func(sha [32]byte) bool { return slices.Contains(d.uploadedBlobs, sha) })
 		return m.schedule(ctx, func() error {
 			batch := m.newMergeBatch()
-			batch.Unobtainable, batch.IsAbsenceUnconfirmed = unobtainable, isAbsenceUnconfirmed
+			batch.Unobtainable, batch.IsAbsenceUnconfirmed = d.unobtainable, d.isAbsenceUnconfirmed
 			batch.Origin, batch.Documents = m.options.Handle.Access().DeriveOrigin(header.Epoch), []store.Incoming{incoming}
 			results, err := m.mergeBatch(batch)
 			if err != nil {

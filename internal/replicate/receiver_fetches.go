@@ -157,6 +157,8 @@ func (q *fetchQueue) buildFetch(f *fetch) *protocol.Fetch {
 			message.SoughtLength = uint64(sought.Length)
 		} else {
 			f.upload, f.failure = q.options.Handle.ResumeDownload(f.download.id, f.attachment)
+			q.options.Handle.SetAwaitedVersion(f.download.id, f.attachment, f.download.version)
+			message.IsOptional = q.options.OnDemand && !f.attachment.RequiresProof
 		}
 		if f.upload == nil {
 			return nil
@@ -195,6 +197,9 @@ func (q *fetchQueue) handleChunk(ctx context.Context, chunk *protocol.Chunk) err
 	}
 	isMissingUpstream := errors.Is(f.failure, store.ErrContentMissing) && q.hasUpstreamPeer()
 	if f.upload != nil && errors.Is(f.failure, store.ErrNotDownloaded) && !isMissingUpstream && q.replaceUndownloadedContent(ctx, f) {
+		return nil
+	}
+	if f.upload != nil && q.replaceLostContent(ctx, f) {
 		return nil
 	}
 	if f.upload != nil && f.failure == nil && !f.download.isRemoved {
@@ -250,7 +255,7 @@ func (q *fetchQueue) finishBackgroundFetch(f *fetch) {
 func (q *fetchQueue) storeChunk(ctx context.Context, f *fetch, chunk *protocol.Chunk) error {
 	switch {
 	case chunk.Failure != "":
-		return convertChunkFailure(chunk.Failure)
+		return convertChunkFailure(chunk)
 	case f.stagedTransfer != nil:
 		return q.storeStagedTransferChunk(ctx, f, chunk)
 	}
@@ -286,6 +291,8 @@ func (q *fetchQueue) finishFetch(f *fetch) {
 	if errors.Is(f.failure, store.ErrAbsentInFleet) && d.sought == nil {
 		d.unobtainable = append(d.unobtainable, store.SoughtAttachment{ID: d.id, SHA256: f.attachment.SHA256, Length: f.attachment.Length})
 		d.isAbsenceUnconfirmed = d.isAbsenceUnconfirmed || errors.Is(f.failure, store.ErrAbsenceUnconfirmed)
+	} else if errors.Is(f.failure, errHeldByHub) {
+		d.uploadedBlobs = append(d.uploadedBlobs, f.attachment.SHA256)
 	} else if f.failure != nil {
 		d.failure = f.failure
 	} else if f.revisions != nil && !d.isRemoved && d.failure == nil {

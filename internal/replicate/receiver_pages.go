@@ -186,6 +186,9 @@ func (r *pageReceiver) expandEntries(ctx context.Context, entries []delta.Entry,
 			if entries[index].ID == "" {
 				r.countEvent(EventReference)
 			}
+			if entries[index].IsWindow() {
+				r.countEvent(EventWideDelta)
+			}
 		}
 	}
 	if !segment.IsResent {

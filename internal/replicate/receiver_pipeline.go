@@ -139,6 +139,7 @@ func (s *session) mergeBatch(batch store.MergeBatch) ([]store.MergeResult, error
 	if errors.Is(err, store.ErrDiskFull) && !s.isClient && !batch.FromUpstream && s.toleratesFullDisk() {
 		return slices.Repeat([]store.MergeResult{{Err: err}}, len(batch.Documents)), nil
 	}
+	s.followMergeResults(batch, results)
 	return results, err
 }
 
@@ -147,13 +148,8 @@ func (s *session) newMergeBatch() store.MergeBatch {
 		Origin: s.options.Handle.Access().DeriveOrigin(s.peer.GetCurrentEpochID()), FromUpstream: s.hasUpstreamPeer(),
 		RequiresFingerprints: true,
 		LeavesAttachments:    s.options.OnDemand,
+		MayCloseGaps:         s.mayCloseGaps(),
 		FromDepot:            s.peer.Role == depotRole,
 		FromHub:              s.peer.Role == "hub",
-		FromTablet:           s.peer.Role == tabletRole,
 	}
-}
-
-// requiresFingerprints tells that this node is a hub or the peer's server, which must recognize every id that the peer has pruned: the peer may drop the document or lose its disk.
-func (s *session) requiresFingerprints() bool {
-	return (s.local.Role == "hub" || s.local.Role == depotRole && !s.hasUpstreamPeer())
 }

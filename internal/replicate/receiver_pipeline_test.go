@@ -81,7 +81,7 @@ func (f *pipelineFixture) requireDurablePosition(expected uint64) {
 	restarted.peer = f.peer
 	stored, err := restarted.loadCheckpoint()
 	require.NoError(f.t, err)
-	if position, count := stored.positions[""], database.Info().DocumentCount; position != expected || count < expected {
+	if position, count := stored.indexPositions()[""], database.Info().DocumentCount; position != expected || count < expected {
 		f.t.Fatalf("checkpoint position = %d with %d documents, expected %d", position, count, expected)
 	}
 }
@@ -133,7 +133,7 @@ func TestEarlierMergeDoesNotClearALaterFailure(t *testing.T) {
 	f.deliverTransfer("a")
 	f.deliverMessage(&protocol.Documents{Documents: []protocol.Document{{Kind: protocol.KindFailure}}})
 	require.NoError(t, f.merges.finishMerges())
-	if f.checkpoint.deferred["a"] == "" {
+	if f.checkpoint.deferred["a"].code == "" {
 		t.Error("the document is not deferred, expected a retry of its second state")
 	}
 }

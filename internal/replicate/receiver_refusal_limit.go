@@ -20,18 +20,18 @@ const (
 var errUnlistedRefusals = errors.New("a new session must retry the refused documents that the server could not list")
 
 // measureRefusal returns 0 for a document that is in transfer or not deferred.
-func measureRefusal(id, reason string) int {
-	if reason == "" || ParseDeferralCause(reason) == DeferredInTransfer {
+func measureRefusal(id string, reason deferralReason) int {
+	if reason.code == "" || (Deferral{Code: reason.code}).IsInTransfer() {
 		return 0
 	}
-	return len(id) + len(reason)
+	return len(id) + len(reason.text)
 }
 
-// setDeferral removes the entry of id if reason is empty.
-func (c *checkpoint) setDeferral(id, reason string) {
+// setDeferral removes the entry of id if reason is the zero value.
+func (c *checkpoint) setDeferral(id string, reason deferralReason) {
 	c.refusalBytes += measureRefusal(id, reason) - measureRefusal(id, c.deferred[id])
 	c.deferred[id] = reason
-	if reason == "" {
+	if reason.code == "" {
 		delete(c.deferred, id)
 	}
 }
@@ -43,7 +43,7 @@ func (c *checkpoint) countDeferred() int { return len(c.deferred) + c.unlistedCo
 func (c *checkpoint) countPending() int {
 	count := c.unlistedPendingCount
 	for _, reason := range c.deferred {
-		if (Deferral{Reason: reason}).IsPending() {
+		if (Deferral{Code: reason.code}).IsPending() {
 			count++
 		}
 	}
@@ -64,10 +64,10 @@ func (r *receiver) isUnlistedRetryDue() bool {
 // limitRefusals follows the refusal of id, and replaces its entry with a count if the list exceeds maxRefusalBytes.
 func (q *retryQueue) limitRefusals(id string) {
 	if c := q.checkpoint; c.refusalBytes > maxRefusalBytes && !q.isClient && q.options.Handle.Access().Tier == store.TierDevice {
-		if (Deferral{Reason: c.deferred[id]}).IsPending() {
+		if (Deferral{Code: c.deferred[id].code}).IsPending() {
 			c.unlistedPendingCount++
 		}
-		c.setDeferral(id, "")
+		c.setDeferral(id, deferralReason{})
 		c.unlistedCount++
 		delete(q.attempts, id)
 	}
@@ -76,7 +76,7 @@ func (q *retryQueue) limitRefusals(id string) {
 // rewindToUnlistedRefusals runs at the start of a session. A resumed one keeps its positions, or it might never progress.
 func (c *checkpointer) rewindToUnlistedRefusals() {
 	if c.unlistedCount > 0 && (!c.isResumed || c.hasRoomForRefusals()) {
-		clear(c.positions)
+		c.positions = nil
 		c.unlistedCount, c.unlistedPendingCount = 0, 0
 	}
 }

@@ -56,7 +56,7 @@ func (a *acknowledger) takeRange() (next []protocol.Deferral) {
 // sendRange repeats the last acknowledgement with the next range, without the documents that have been merged since.
 func (a *acknowledger) sendRange() error {
 	message := a.sent
-	message.DeferredRange = slices.DeleteFunc(slices.Clone(a.takeRange()), func(entry protocol.Deferral) bool { return a.checkpoint.deferred[entry.ID] == "" })
+	message.DeferredRange = slices.DeleteFunc(slices.Clone(a.takeRange()), func(entry protocol.Deferral) bool { return a.checkpoint.deferred[entry.ID].code == "" })
 	return tryEnqueue(a.outbox, &message)
 }
 

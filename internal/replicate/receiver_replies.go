@@ -3,8 +3,10 @@ package replicate
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -32,6 +34,7 @@ func (h *replyHandler) handleDocuments(ctx context.Context, message *protocol.Do
 		}
 		switch incoming, isMergeable := h.checkpoint.convertDocument(document); {
 		case isMergeable && (incoming.Removal == nil || !message.Unsolicited):
+			incoming.Transfer = revtree.RestoreOmittedState(incoming.Transfer, h.retries.attempts[incoming.ID].refusedTransfer)
 			merge.batch.Documents, merge.haveSets = append(merge.batch.Documents, incoming), append(merge.haveSets, haveSet)
 		case !message.Unsolicited:
 			merge.otherReplies = append(merge.otherReplies, otherReply{document, haveSet, len(merge.haveSets)})
@@ -52,7 +55,7 @@ func (h *replyHandler) handleOtherReply(reply *otherReply) {
 	case protocol.KindOversized:
 		h.downloads.fetchState(reply.ID, reply.haveSet, int64(min(reply.Length, protocol.MaxMessageBytes)))
 	case protocol.KindFailure:
-		h.retries.refuseDocument(reply.ID, (&senderError{string(reply.Data)}).Error())
+		h.retries.refuseDocument(reply.ID, &senderError{reason: string(reply.Data)})
 	default:
 		h.downloads.finishDocument(reply.ID)
 	}
@@ -101,10 +104,10 @@ func (h *replyHandler) handleResult(incoming *store.Incoming, haveSet []byte, re
 	switch {
 	case result.IsIncomplete:
 		h.downloads.deferTransfer(incoming, haveSet, result)
+	case errors.Is(result.Err, revtree.ErrFingerprintsOmitted):
+		h.retries.requestFingerprints(incoming.ID, incoming.Transfer)
 	case result.Err != nil:
 		h.retries.handleRefusal(incoming.ID, result.Err)
-	case result.NeedsFingerprints:
-		h.downloads.requestMergedDocument(incoming.ID, result)
 	default:
 		h.downloads.finishDocument(incoming.ID)
 	}

@@ -201,6 +201,8 @@ func (q *requestQueue) selectRequestItems(ctx context.Context, offers []protocol
 		id := offers[i].ID
 		// A subscriber may still have the state of a removal that it offers.
 		switch isRemovalOfAbsent := offers[i].Digest == 0 && !q.servesSubscriber() && !comparison.Held && !isRequested(id); {
+		case comparison.HasGap && q.mayCloseGaps() && q.checkpoint.deferred[id].code == "" && !isRequested(id):
+			q.retries.requestFingerprints(id, nil)
 		case comparison.Equal || isRemovalOfAbsent:
 			q.downloads.clearDeferred(id)
 		case q.checkpoint.delivery.isPending(id) && getRequestedIDs()[id]:
@@ -273,7 +275,7 @@ func (q *requestQueue) queueRetries(ctx context.Context) error {
 			queue, template.roundPrefix = &q.retries.roundIDs, q.retries.roundPrefix
 		}
 		if len(*queue) == 0 {
-			ids, err := q.database.ListDueRefetches(q.peer.GetCurrentEpochID(), q.retries.refetchPosition, retryBatchSize)
+			ids, err := q.options.Handle.ListDueRefetches(q.peer.GetCurrentEpochID(), q.retries.refetchPosition, retryBatchSize)
 			if err != nil {
 				return err
 			}
@@ -308,6 +310,8 @@ func (q *requestQueue) requestByID(ctx context.Context, template pendingRequest,
 		haveSet, previous := comparisons[i].HaveSet, q.retries.attempts[id]
 		if previous.staleHaveSetCount >= maxStaleHaveSets {
 			haveSet = nil
+		} else if !comparisons[i].Held && previous.count == 0 && q.hasUpstreamPeer() {
+			haveSet = q.database.BuildForwardedHaveSet(id)
 		} else if revtree.IsSketch(haveSet) && q.retries.needsLeafHaveSet(id) {
 			if err := q.schedule(ctx, func() (err error) {
 				haveSet, err = q.options.Handle.ReadLeafHaveSet(id)
@@ -320,7 +324,12 @@ func (q *requestQueue) requestByID(ctx context.Context, template pendingRequest,
 			haveSet = revtree.AppendStagedHaveSet(nil, haveSet, previous.staged)
 		}
 		if q.retries.needsFingerprints(id) {
-			haveSet = revtree.AppendFingerprintHaveSet(nil, haveSet)
+			if err := q.schedule(ctx, func() (err error) {
+				haveSet, err = q.buildFingerprintRequest(id, haveSet, previous.refusedTransfer)
+				return err
+			}); err != nil {
+				return err
+			}
 		}
 		items[i] = protocol.RequestItem{ID: id, HaveSet: haveSet}
 	}

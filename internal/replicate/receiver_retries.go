@@ -76,6 +76,8 @@ type attempt struct {
 	// staged covers the leaves whose bodies have been staged.
 	staged            revtree.VersionVector
 	needsFingerprints bool
+	// refusedTransfer, unless nil, awaits its fingerprints.
+	refusedTransfer []byte
 }
 
 // resumeRound continues the round of an interrupted session. It returns the documents whose downloads can continue.
@@ -103,9 +105,13 @@ func (q *retryQueue) resumeRound() (unrestoredIDs []string, _ error) {
 	slices.SortStableFunc(unrestoredIDs, func(a, b string) int { return cmp.Compare(c.delivery.pending[a], c.delivery.pending[b]) })
 	if !q.hasUpstreamPeer() {
 		q.requestLostAttachments()
+		q.urgentIDs = append(q.urgentIDs, slices.DeleteFunc(q.options.Handle.ListRefusedUploads(), func(id string) bool { return c.deferred[id].code != "" })...)
 	} else if q.peer.Role != "hub" {
 		// A depot relays a hub's refusal of a hidden document to the sessions that request it.
-		q.database.ReleaseUnconfirmedRemovals()
+		q.options.Handle.ReleaseUnconfirmedRemovals()
+	}
+	if !q.isResumed {
+		q.refetchUnansweredRequests()
 	}
 	q.probeRemovals()
 	q.retryDelay, q.roundSize = minRetryDelay, len(q.roundIDs)
@@ -118,7 +124,7 @@ func (q *retryQueue) resumeRound() (unrestoredIDs []string, _ error) {
 		return unrestoredIDs, nil
 	}
 	// A few refetches are cheap to repeat, and may be newer than the position.
-	ids, err := q.database.ListDueRefetches(q.peer.GetCurrentEpochID(), "", resumedRetryBatchSize)
+	ids, err := q.options.Handle.ListDueRefetches(q.peer.GetCurrentEpochID(), "", resumedRetryBatchSize)
 	if len(ids) == resumedRetryBatchSize {
 		q.refetchPosition = afterID
 	}
@@ -135,11 +141,19 @@ func (q *retryQueue) startRound(isBusy bool, isDownloading func(id string) bool)
 	if q.repeatsSearches {
 		q.requestLostAttachments()
 	}
+	q.refetchUnansweredRequests()
 	q.probeRemovals()
 	q.roundIDs = slices.DeleteFunc(slices.Sorted(maps.Keys(q.checkpoint.deferred)), func(id string) bool { return isDownloading(id) || q.isWaitingForSpace(id) })
 	maps.DeleteFunc(q.attempts, func(id string, _ attempt) bool { return !isDownloading(id) })
 	q.listsRefetches, q.refetchPosition, q.roundSize = q.hasUpstreamPeer(), "", len(q.roundIDs)
 	q.roundPrefix, q.isRoundResumed, q.checkpoint.retryPosition = deferredPrefix, false, ""
+}
+
+// refetchUnansweredRequests precedes a round. A failure, such as a full disk, leaves the documents to the next one.
+func (q *retryQueue) refetchUnansweredRequests() {
+	if q.hasUpstreamPeer() {
+		_ = q.database.RefetchUnansweredRequests()
+	}
 }
 
 // finishRound runs when the direction has settled. A round that needed several connections
@@ -186,7 +200,7 @@ func (q *retryQueue) retrySoon() {
 }
 
 // retryNow requests a document again in this round, unless it has used up its attempts. update may be nil.
-func (q *retryQueue) retryNow(id, reason string, update func(*attempt)) {
+func (q *retryQueue) retryNow(id string, reason deferralReason, update func(*attempt)) {
 	q.checkpoint.markPending(id)
 	q.recordDeferral(id, reason)
 	q.checkpoint.setStagedState(id, 0)
@@ -208,12 +222,12 @@ func (q *retryQueue) retryNow(id, reason string, update func(*attempt)) {
 }
 
 // recordDeferral adds id to the documents that the checkpoint lists as not merged.
-func (q *retryQueue) recordDeferral(id, reason string) {
+func (q *retryQueue) recordDeferral(id string, reason deferralReason) {
 	const maxReasonBytes = 512
 	q.startSpaceWait(reason)
-	if reason = reason[:min(len(reason), maxReasonBytes)]; q.checkpoint.deferred[id] != reason {
+	if reason.text = reason.text[:min(len(reason.text), maxReasonBytes)]; q.checkpoint.deferred[id] != reason {
 		// Either string may be part of a much larger one.
-		q.checkpoint.setDeferral(strings.Clone(id), strings.Clone(reason))
+		q.checkpoint.setDeferral(strings.Clone(id), deferralReason{reason.code, strings.Clone(reason.text)})
 		q.checkpoint.isReportStale, q.checkpoint.isChanged = true, true
 	}
 }
@@ -226,16 +240,18 @@ func (q *retryQueue) deferDocument(id string) {
 }
 
 func (q *retryQueue) handleRefusal(id string, err error) {
-	switch previous := q.checkpoint.deferred[id]; {
+	switch {
+	case errors.Is(err, store.ErrWholeStateRequired) && q.attempts[id].count < maxAttempts:
+		q.retryNow(id, reasonStaleHaveSet, func(a *attempt) {
+			a.needsFingerprints, a.refusedTransfer, a.staleHaveSetCount = true, nil, maxStaleHaveSets
+		})
 	case errors.Is(err, revtree.ErrFingerprintsOmitted):
-		q.retryNow(id, reasonStaleHaveSet, func(a *attempt) { a.needsFingerprints = true })
+		q.requestFingerprints(id, nil)
 	case errors.Is(err, revtree.ErrStaleHaveSet):
-		q.retryNow(id, reasonStaleHaveSet, func(a *attempt) { a.staleHaveSetCount++ })
-	case errors.Is(err, store.ErrForbidden) && q.attempts[id].count == 0 && (previous == "" || previous == reasonIncomplete):
-		// A hub verifies attestations only for a document that is deferred, so this one stays in transfer.
-		q.retryNow(id, reasonStaleHaveSet, nil)
+		// A retained transfer applies to the state for which it was built, so it would fail each later attempt too.
+		q.retryNow(id, reasonStaleHaveSet, func(a *attempt) { a.staleHaveSetCount, a.refusedTransfer = a.staleHaveSetCount+1, nil })
 	default:
-		q.refuseDocument(id, err.Error())
+		q.refuseDocument(id, err)
 	}
 }
 
@@ -244,20 +260,14 @@ func (q *retryQueue) handleRefusal(id string, err error) {
 func (q *retryQueue) needsLeafHaveSet(id string) bool {
 	current, hasAttempt := q.attempts[id]
 	if !hasAttempt {
-		return q.checkpoint.deferred[id] == reasonStaleHaveSet
+		return q.checkpoint.deferred[id].code == protocol.ReasonStaleHaveSet
 	}
 	return current.staleHaveSetCount > 1 || current.staleHaveSetCount > 0 && q.hasUpstreamPeer()
 }
 
-// needsFingerprints tells that a transfer of id has lacked them, or may have in an earlier session.
-func (q *retryQueue) needsFingerprints(id string) bool {
-	current, hasAttempt := q.attempts[id]
-	return current.needsFingerprints || !hasAttempt && q.checkpoint.deferred[id] == reasonStaleHaveSet && q.requiresFingerprints()
-}
-
 // refuseDocument sets a document aside until the next round of retries.
-func (q *retryQueue) refuseDocument(id, reason string) {
-	q.recordDeferral(id, reason)
+func (q *retryQueue) refuseDocument(id string, err error) {
+	q.recordDeferral(id, describeError(err, deferralErrors))
 	q.checkpoint.setStagedState(id, 0)
 	q.checkpoint.delivery.removePending(id)
 	q.checkpoint.doneCount++

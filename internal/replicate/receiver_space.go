@@ -25,12 +25,12 @@ type spaceWait struct {
 }
 
 func (q *retryQueue) isWaitingForSpace(id string) bool {
-	return q.space.pollTimer != nil && ParseDeferralCause(q.checkpoint.deferred[id]).NeedsSpace()
+	return q.space.pollTimer != nil && (Deferral{Code: q.checkpoint.deferred[id].code}).NeedsSpace()
 }
 
 // startSpaceWait follows each document that is deferred.
-func (q *retryQueue) startSpaceWait(reason string) {
-	if !q.local.Continuous || !ParseDeferralCause(reason).NeedsSpace() {
+func (q *retryQueue) startSpaceWait(reason deferralReason) {
+	if !q.local.Continuous || !(Deferral{Code: reason.code}).NeedsSpace() {
 		return
 	}
 	if q.space.pollTimer == nil {

@@ -21,7 +21,7 @@ const (
 	fetchRevisionCount, resumedFetchRevisionCount = 2048, 64
 )
 
-var errStagedTransferDamaged = &senderError{"the content does not match its SHA-256"}
+var errStagedTransferDamaged = &senderError{reason: "the content does not match its SHA-256"}
 
 // stagingArea stores the staged transfers that arrive from the peer.
 type stagingArea struct {
@@ -108,7 +108,7 @@ func (a *stagingArea) flushStagedTransfer(stagedTransfer *incomingStagedTransfer
 
 // stageTransfer stores a reply as if it had arrived in a staged transfer.
 func (a *stagingArea) stageTransfer(incoming *store.Incoming) error {
-	document := protocol.Document{Kind: protocol.KindTransfer, Data: incoming.Transfer}
+	document := protocol.Document{Kind: protocol.KindTransfer, Data: incoming.Transfer, UnuploadedBlobs: incoming.UnuploadedBlobs}
 	item, err := a.encodeStagedTransfer(false, new(protocol.Attestations), &protocol.Documents{Documents: []protocol.Document{document}})
 	if err != nil {
 		return err

@@ -23,12 +23,15 @@ func (s *session) encodeRemoval(documentID string, transfer *store.Transfer) pro
 		removal.Confirmed = !slices.Contains(replicas.Excluded, documentID)
 	case removal.Confirmed:
 		// The confirmation is as old as the eviction marker. Any watermark shows that the hubs have caught up with each other since.
-		removal.Confirmed, removal.IsSingleCopy = replicas.Covers(documentID, 1), replicas.IsSingleCopy
+		removal.Confirmed, removal.IsSingleCopy = replicas.Covers(documentID, 1), replicas.IsSingleCopy && !replicas.IsBackedUp(documentID, 1)
+	}
+	if removal.IsSingleCopy = removal.IsSingleCopy && !replicas.IsBackedUp(documentID, transfer.Sequence); removal.IsSingleCopy {
+		s.database.NoteRemoval(transfer.Sequence)
 	}
 	return protocol.Document{
 		Kind: protocol.KindRemoval, VersionVector: removal.VersionVector, Channels: removal.Channels, Confirmed: removal.Confirmed, Sequence: transfer.Sequence,
 		Replicated:           removal.Confirmed && !removal.IsSingleCopy,
-		RequestsFingerprints: removal.RequestsFingerprints,
+		RequestsFingerprints: removal.RequestsFingerprints, IsDisplaced: removal.IsDisplaced,
 	}
 }
 
@@ -49,8 +52,8 @@ func (s *session) decodeRemoval(document *protocol.Document) *store.Removal {
 	isComplete := !progress.LacksSubscribedChannel
 	return &store.Removal{
 		VersionVector: document.VersionVector, Channels: document.Channels, IsDiscarded: document.Discarded, MissingChannels: progress.MissingChannels,
-		RequestsFingerprints: document.RequestsFingerprints,
-		Confirmed:            document.Confirmed && isComplete, IsSingleCopy: !document.Replicated, IsComplete: isComplete,
+		RequestsFingerprints: document.RequestsFingerprints, Sequence: document.Sequence, KeptVersionVector: document.KeptVersionVector,
+		Confirmed: document.Confirmed && isComplete, IsSingleCopy: !document.Replicated, IsComplete: isComplete, IsDisplaced: document.IsDisplaced, HeldChannels: s.peer.HeldChannels,
 	}
 }
 
@@ -58,26 +61,40 @@ func (s *session) decodeRemoval(document *protocol.Document) *store.Removal {
 func (q *retryQueue) probeRemovals() {
 	if q.hasUpstreamPeer() && time.Since(q.probeTime) >= q.probeDelay {
 		q.probeTime, q.probeDelay = time.Now(), backoff.Backoff{Min: minRetryDelay / 2, Max: maxRetryDelay / 2}.Double(q.probeDelay)
-		q.database.ProbeUnconfirmedRemoval()
+		q.options.Handle.ProbeUnconfirmedRemoval()
+		q.database.ProbeRetainedDocument(q.peer.Name, q.peer.Role == "hub")
 	}
 }
 
 // followRemovals requests the other hidden documents in this round, once one is dropped.
 func (q *retryQueue) followRemovals(merge *frameMerge) (hasRemoval bool) {
+	var droppedSequence uint64
+	hasConfirmation := false
 	for i, result := range merge.results {
 		if merge.batch.Documents[i].Removal == nil {
 			continue
 		}
-		hasRemoval = true
+		hasRemoval, hasConfirmation = true, hasConfirmation || merge.batch.Documents[i].Removal.Confirmed
 		if result.Changed {
 			q.probeDelay = 0
 		}
 		if !result.Dropped {
 			continue
 		}
-		if releasedCount := q.database.ReleaseUnconfirmedRemovals(); releasedCount > 0 {
+		releasedCount := q.options.Handle.ReleaseUnconfirmedRemovals()
+		if result.HasDroppedUpload {
+			releasedCount += q.database.ReleaseRetainedDocuments()
+			droppedSequence = max(droppedSequence, merge.batch.Documents[i].Removal.Sequence)
+		}
+		if releasedCount > 0 {
 			q.listsRefetches, q.refetchPosition = true, ""
 		}
+	}
+	if hasConfirmation {
+		q.database.NoteConfirmingUpstream(q.peer.Name)
+	}
+	if droppedSequence > 0 && q.options.OnUploadDropped != nil {
+		q.options.OnUploadDropped(q.peer, droppedSequence)
 	}
 	return hasRemoval
 }

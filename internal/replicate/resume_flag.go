@@ -116,10 +116,9 @@ func (s *session) updateSteadiness(p *Progress) {
 	if !s.isClient || !s.local.Continuous || notify.IsClosed(s.steady) {
 		return
 	}
-	isDelivered := func(d *Direction) bool { return d.Settled || d.deliveryTime.After(s.startTime) }
 	switch byteCount := p.BytesReceived + p.BytesSent; {
 	case s.steadyByteCount == 0:
-		if isDelivered(&p.Pull) && (isDelivered(&p.Push) || p.isPeer && !s.subscribed.Load()) {
+		if p.Pull.hasDeliveredSince(s.startTime) && (p.Push.hasDeliveredSince(s.startTime) || p.isPeer && !s.subscribed.Load()) {
 			s.steadyByteCount = byteCount + int64(s.engine.tuning.FrameBytes)
 		}
 	case byteCount >= s.steadyByteCount:

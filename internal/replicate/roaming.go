@@ -58,17 +58,24 @@ func (k *skippedStates) remove(id string) {
 	}
 }
 
-// hintRegistry holds each database's latest positions in the feeds of its peers and upstreams.
+// hintRegistry holds each database's latest positions in the feeds of its peers and upstreams. A depot also passes on
+// the hints of its upstream, so that its clients have one for each hub.
 type hintRegistry struct {
 	mutex      sync.Mutex
 	byDatabase map[string]*sourceList
+	// samplesByDatabase is nil on a hub.
+	samplesByDatabase map[string][]*upstreamSamples
 }
 
-func (h *hintRegistry) recordPosition(database *store.Database, epochs []protocol.Epoch, position uint64) {
+// recordPosition takes the position in the feed of a source, and the hints of that source that it covers.
+func (h *hintRegistry) recordPosition(database *store.Database, epochs []protocol.Epoch, position uint64, inherited []protocol.Source) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.byDatabase[database.Name()] == nil {
 		h.byDatabase[database.Name()] = new(sourceList)
+	}
+	for _, hint := range slices.Backward(inherited) {
+		h.byDatabase[database.Name()].setSource(hint, nil)
 	}
 	h.byDatabase[database.Name()].setSource(protocol.Source{EpochID: epochs[len(epochs)-1].ID, Hint: position, Base: position}, epochs)
 }
@@ -91,11 +98,19 @@ func (f *feedScanner) listDueHints() []protocol.Source {
 	return f.engine.hints.listHints(f.database)
 }
 
+// isDepotLink is false on a gateway, because none of its clients syncs with a shard.
+func (s *session) isDepotLink() bool {
+	return !s.local.Peer && s.options.Linked && s.local.Role != tabletRole && s.options.Handle.Shard().IsWhole()
+}
+
 // recordSources updates what this node proposes in its next session, and the hints that it gives.
 func (c *checkpointer) recordSources() {
-	feedEnd := c.delivery.feedEnd
-	if (c.local.Peer || c.options.Linked && c.local.Role != tabletRole) && feedEnd > 0 {
-		c.engine.hints.recordPosition(c.database, c.peer.Epochs, feedEnd)
+	var coveredHints []protocol.Source
+	if c.feedComplete {
+		coveredHints, c.peerHints = c.peerHints, nil
+	}
+	if feedEnd := c.delivery.feedEnd; (c.local.Peer || c.isDepotLink()) && feedEnd > 0 {
+		c.engine.hints.recordPosition(c.database, c.peer.Epochs, feedEnd, coveredHints)
 	}
 	if c.proposal == nil {
 		return
@@ -104,11 +119,8 @@ func (c *checkpointer) recordSources() {
 	if c.hint != nil && !c.hint.isWrong && !c.hint.isStalled {
 		source.Hint, source.Base = c.hint.position, c.hint.base
 	}
-	if c.feedComplete {
-		for _, hint := range slices.Backward(c.peerHints) {
-			list.setSource(hint, nil)
-		}
-		c.peerHints = nil
+	for _, hint := range slices.Backward(coveredHints) {
+		list.setSource(hint, nil)
 	}
 	list.setSource(source, c.peer.Epochs)
 }

@@ -23,6 +23,15 @@ type scanLimiter struct {
 	// arrivals is a ring of the latest session start times, of which oldestIndex is the earliest.
 	arrivals    [busySessionCount]time.Time
 	oldestIndex int
+	// busyGatewayTime is the arrival of the latest protocol.Heartbeat.IsBusy.
+	busyGatewayTime time.Time
+}
+
+// recordBusyGateway makes a hub of a sharded fleet busy, at which no client's session arrives.
+func (p *scanLimiter) recordBusyGateway(now time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.busyGatewayTime = now
 }
 
 func (p *scanLimiter) recordArrival(now time.Time) {
@@ -32,12 +41,18 @@ func (p *scanLimiter) recordArrival(now time.Time) {
 	p.oldestIndex = (p.oldestIndex + 1) % busySessionCount
 }
 
-// computeDelay returns how long a session that last scanned at scanTime must wait to scan again,
-// on a node that serves continuousCount continuous sessions.
-func (p *scanLimiter) computeDelay(now, scanTime time.Time, continuousCount int64) time.Duration {
+// isBusy describes a node that serves continuousCount continuous sessions.
+func (p *scanLimiter) isBusy(now time.Time, continuousCount int64) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if now.Sub(p.arrivals[p.oldestIndex]) > busyWindow/time.Duration(1+continuousCount/windowSessionCount) {
+	return now.Sub(p.arrivals[p.oldestIndex]) <= busyWindow/time.Duration(1+continuousCount/windowSessionCount) || now.Sub(p.busyGatewayTime) <= busyWindow
+}
+
+func (e *Engine) isBusy() bool { return e.scanLimiter.isBusy(time.Now(), e.continuousCount.Load()) }
+
+// computeDelay returns how long a session that last scanned at scanTime must wait to scan again.
+func (p *scanLimiter) computeDelay(now, scanTime time.Time, continuousCount int64) time.Duration {
+	if !p.isBusy(now, continuousCount) {
 		return 0
 	}
 	return max(0, busyScanInterval-now.Sub(scanTime))

@@ -40,6 +40,7 @@ type sender struct {
 	pusher     *pagePusher
 	retention  *retentionStore
 	fetches    *fetchServer
+	history    *historySender
 
 	// closing is set once a client has seen both directions settled.
 	closing bool
@@ -49,7 +50,7 @@ func newSender(s *session) *sender {
 	writer, pages, retention := &bulkWriter{session: s}, &pageQueue{session: s}, &retentionStore{session: s}
 	feed, encoder := &feedScanner{session: s, pages: pages}, &documentEncoder{session: s}
 	return &sender{
-		session: s, writer: writer, pages: pages, feed: feed, encoder: encoder, retention: retention,
+		session: s, writer: writer, pages: pages, feed: feed, encoder: encoder, retention: retention, history: &historySender{session: s},
 		editPusher: &editPusher{session: s, pages: pages, feed: feed},
 		replies:    &replyQueue{session: s, pages: pages, encoder: encoder},
 		pusher:     &pagePusher{session: s, pages: pages, feed: feed, encoder: encoder},
@@ -67,15 +68,18 @@ func (s *sender) start(ctx context.Context) error {
 		return err
 	}
 	s.connection.startHeartbeats()
-	return nil
+	return s.history.start()
 }
 
 func (s *sender) release() {
 	s.connection.heartbeater.stop()
 	s.feed.closeWatcher()
+	s.stopAcknowledgementTimer()
 	// The peer's Close may overtake the handling of its last acknowledgement.
-	if m := s.latestAcknowledgement.Load(); m != nil {
+	if m := s.latestAcknowledgement.Load(); m != nil && s.isClient {
 		s.releaseAcknowledgedContent(m)
+	} else if m != nil {
+		_ = s.handleAcknowledgement(m) // The session has ended, and an invalid m changes nothing.
 	}
 	s.fetches.abandonFetches()
 }
@@ -121,6 +125,7 @@ func (s *sender) runStep(ctx context.Context) error {
 			return err
 		}
 	}
+	s.feed.followMerges()
 	if s.canScan() {
 		return s.feed.scanFeed(ctx)
 	}
@@ -128,6 +133,9 @@ func (s *sender) runStep(ctx context.Context) error {
 		return s.pages.sendOffers()
 	}
 	if hasSent, err := s.sendBulk(ctx); hasSent {
+		return err
+	}
+	if hasRead, err := s.history.sendRecords(ctx); hasRead || err != nil {
 		return err
 	}
 	if advanced, err := s.advanceClient(); advanced || err != nil {
@@ -139,7 +147,7 @@ func (s *sender) runStep(ctx context.Context) error {
 	if err := s.connection.flush(); err != nil {
 		return err
 	}
-	if s.mayPark() && s.feed.scanTimer == nil && s.pages.delayTimer == nil && len(s.feed.getChanges()) == 0 {
+	if s.mayPark() && !s.history.isStarted && s.feed.scanTimer == nil && s.pages.delayTimer == nil && len(s.feed.getChanges()) == 0 {
 		return errIdle
 	}
 	select {
@@ -149,6 +157,10 @@ func (s *sender) runStep(ctx context.Context) error {
 		s.feed.endScanDelay()
 	case <-s.pages.delayTimer:
 		s.pages.releaseDelayedPage()
+	case <-s.history.timer:
+		s.history.timer = nil
+	case <-s.history.getChanges():
+		s.history.change = nil
 	case <-s.senderWake.Signals():
 	case <-ctx.Done():
 		return context.Cause(ctx)
@@ -191,7 +203,8 @@ func (s *sender) advanceClient() (advanced bool, err error) {
 	}
 	if s.closing {
 		acknowledged := s.pages.lastOfferingPage <= s.pages.acknowledgement.PageCount && s.pages.acknowledgement.Settled
-		if !s.local.Continuous && (!s.local.Sends || acknowledged && !s.feed.scanNeeded && !s.hasUnsentPage()) {
+		hasResults := s.history.isDone() && !s.getProgress().awaitsMerges() || s.options.isOvertaken()
+		if !s.local.Continuous && hasResults && (!s.local.Sends || acknowledged && !s.feed.scanNeeded && !s.hasUnsentPage()) {
 			if s.options.OnUploaded != nil && s.local.Sends {
 				s.options.OnUploaded(s.offeredThrough.Load())
 			}
@@ -215,16 +228,21 @@ func (s *sender) advanceClient() (advanced bool, err error) {
 		}
 		return true, s.connection.writeMessage(&protocol.Heartbeat{IntervalSeconds: uint64(interval / time.Second)})
 	}
-	s.feed.scanNeeded = s.local.Sends && s.local.Receives
+	s.feed.scanNeeded = s.local.Sends && s.local.Receives && !s.options.isOvertaken()
 	return true, nil
 }
 
 func (s *sender) handleMessage(ctx context.Context, message protocol.Message) error {
 	switch m := message.(type) {
 	case *protocol.Subscribe:
+		if s.local.Peer {
+			s.watchPeer()
+		}
 		s.feed.handleSubscribe(m)
 		s.editPusher.selectStages()
 		return nil
+	case *protocol.HistoryPosition:
+		return s.history.handlePosition(m)
 	case *protocol.Resend:
 		return s.pusher.handleResend(m)
 	case *protocol.Request:
@@ -250,6 +268,7 @@ func (s *sender) handleAcknowledgement(m *protocol.Acknowledgement) error {
 		s.feed.push.Edits = nil
 	}
 	s.pages.acknowledgement = *m
+	s.recordPeerAcknowledgement(m)
 	s.pusher.releasePages(m.PageCount)
 	unsentCount := s.pages.unscannedCount
 	if s.pages.unsentPage != nil {
@@ -293,11 +312,8 @@ func (s *sender) sendDocuments(ctx context.Context) error {
 	}
 	next := (*queue)[0]
 	*queue = slices.Delete(*queue, 0, 1)
-	if err := s.sendAttestations(ctx, next.sent); err != nil {
-		return err
-	}
-	s.writer.chunkCredit = min(s.writer.chunkCredit, 0) + len(next.frame.Data)/documentWeight
-	return s.writer.writeBulkFrame(next.frame, s.isResumed)
+	s.writer.chunkCredit = min(s.writer.chunkCredit, 0) + len(next.Data)/documentWeight
+	return s.writer.writeBulkFrame(next, s.isResumed)
 }
 
 // hasUnsentPage includes queued segments, which a page of offers must not overtake.
@@ -308,7 +324,7 @@ func (s *sender) hasUnsentPage() bool {
 func (s *sender) canQueuePage() bool { return !s.hasUnsentPage() && s.pages.isPageWindowOpen() }
 
 func (s *sender) canScan() bool {
-	return s.feed.scanNeeded && s.editPusher.feedStage == 0 && s.canQueuePage() && !s.pages.awaitsCatchUp() && (s.feed.isPushing || s.canOffer())
+	return s.feed.scanNeeded && s.editPusher.feedStage == 0 && s.canQueuePage() && (!s.pages.awaitsCatchUp() || s.feed.hasUrgentMerges()) && (s.feed.isPushing || s.canOffer())
 }
 
 // canOffer keeps few pages ahead of the documents until the first acknowledgement, so that a

@@ -32,23 +32,29 @@ type pagePusher struct {
 }
 
 // selectLevel spends the time of the denser compression on deltas, which mostly cross slow links, as far as the
-// number of entries bounds it, and on whatever waits for a slow link. It is not spent on a live update, which every subscriber repeats.
+// number of entries bounds it, and on whatever waits for a slow link. It is not spent on a live update, which every subscriber repeats,
+// or between the servers of a sharded fleet.
 func (p *pagePusher) selectLevel(b *changesBuilder) protocol.Level {
 	const minDenseBytes, baseDenseBytes, denseBytesPerEntry = 2 << 10, 128 << 10, 768
 	hasSmallDeltas := p.isDeltaPage(b.page) && b.plainBytes <= baseDenseBytes+denseBytesPerEntry*(b.next-b.start)
-	if b.plainBytes >= minDenseBytes && !b.page.isRecent && (hasSmallDeltas || p.hasSlowLink()) {
+	if b.plainBytes >= minDenseBytes && !b.page.isRecent && !p.syncsShard() && (hasSmallDeltas || p.leadsFirstSync(b.page) || p.hasSlowLink()) {
 		return protocol.LevelDense
 	}
 	return protocol.LevelFast
 }
 
 // hasSlowLink tells that a tablet's first pass over the feed has run at a rate at which a quarter fewer
-// bytes save several times the processor time that they cost.
+// bytes save several times the processor time that they cost. A wait for the scheduler does not count: it would make an overloaded server compress harder.
 func (p *pagePusher) hasSlowLink() bool {
 	const minDuration, maxBytesPerSecond = 250 * time.Millisecond, 500_000
-	duration := time.Since(p.startTime)
+	duration := p.measureActiveDuration(time.Now())
 	return p.peer.Role == tabletRole && p.pages.firstCompletePage == 0 && duration >= minDuration &&
 		float64(p.connection.bytesWritten.Load()) < maxBytesPerSecond*duration.Seconds()
+}
+
+// leadsFirstSync tells that the next batch has the newest documents of a first sync, and precedes any measurement of the link.
+func (p *pagePusher) leadsFirstSync(page *outgoingPage) bool {
+	return page.isFirstSync && p.pages.sentPageCount == 0
 }
 
 func (p *pagePusher) isDeltaPage(page *outgoingPage) bool { return page.base > 0 && !p.local.Peer }
@@ -127,7 +133,10 @@ func (p *pagePusher) queueChanges(ctx context.Context, page *outgoingPage) error
 }
 
 func (p *pagePusher) buildDeltaOptions(page *outgoingPage) store.DeltaOptions {
-	options := store.DeltaOptions{Base: page.base, Scope: p.getScope(), MaxEntryBytes: p.computeInlineBytes()}
+	options := store.DeltaOptions{Base: page.base, Scope: p.getScope(), MaxEntryBytes: p.computeInlineBytes(), OmitsUnuploaded: p.listsUnuploadedBlobs()}
+	if options.AbbreviatesPaths = page.isAbridged && p.abbreviatesPaths(); options.AbbreviatesPaths {
+		p.countEvent(EventAbbreviatedPaths)
+	}
 	if p.pages.firstCompletePage > 0 && !page.isResent {
 		// A peer that is caught up must hear at once that it no longer is, so a large state is offered.
 		options.MaxEntryBytes = min(options.MaxEntryBytes, firstSegmentBytes)
@@ -162,6 +171,8 @@ func (p *pagePusher) planBatches(page *outgoingPage) (batches []*changesBuilder)
 func (p *pagePusher) computePageBatchBytes(page *outgoingPage) int {
 	const firstResumedBytes, resumedGrowthFactor = 128 << 10, 8
 	switch maxBytes := p.engine.tuning.FrameBytes * bulkFrameFactor; {
+	case p.leadsFirstSync(page), page.isFirstSync && p.hasSlowLink():
+		return maxBytes
 	case !p.isDeltaPage(page), p.isResumed && p.isClient: // The status of that client follows the acknowledgement of each batch.
 		return p.computeBatchBytes()
 	case p.isResumed:
@@ -201,7 +212,7 @@ func (p *pagePusher) encodeBatch(b *changesBuilder, options store.DeltaOptions) 
 		p.hashRemovals(segment)
 		messages[i] = segment
 	}
-	b.frames, err = p.encodeSegments(messages, b.sent, p.selectLevel(b), true)
+	b.frames, err = p.encodeSegments(messages, p.selectLevel(b), true)
 	return err
 }
 
@@ -211,7 +222,7 @@ func (p *pagePusher) readChanges(b *changesBuilder, options store.DeltaOptions) 
 	requests, indexes := make([]store.DeltaRequest, 0, b.end-b.start), make([]int, 0, b.end-b.start+1)
 	for index := b.start; index < b.end; index++ {
 		if entry := &entries[index]; entry.isPushed {
-			request := store.DeltaRequest{ID: entry.ID, LocalityKey: entry.LocalityKey, Sequence: entry.Sequence}
+			request := store.DeltaRequest{ID: entry.ID, LocalityKey: entry.LocalityKey, Sequence: entry.Sequence, IsConflict: entry.isConflict}
 			if p.isClient && p.pullStage.Load() >= conflictsMerged && p.conflicts.contains(entry.ID) {
 				request.OmitAfter = p.edits.highWatermark
 			}
@@ -230,10 +241,7 @@ func (p *pagePusher) readChanges(b *changesBuilder, options store.DeltaOptions) 
 	if !addOffers(indexes[0]) || len(requests) == 0 {
 		return nil
 	}
-	return p.getPeerHandle().ReadDeltas(b.encoder, requests, options, func(index int, transfer store.Transfer, isEncoded bool) bool {
-		if isEncoded {
-			b.nextSent = p.appendSentDocument(b.nextSent, requests[index].ID, &transfer, transfer.IsDelta)
-		}
+	return p.getPeerHandle().ReadDeltas(b.encoder, requests, options, func(index int, _ store.Transfer, isEncoded bool) bool {
 		b.addEntry(isEncoded)
 		return addOffers(indexes[index+1])
 	})

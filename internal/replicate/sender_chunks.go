@@ -81,7 +81,10 @@ func (s *fetchServer) sendChunk(ctx context.Context, stream uint64) error {
 		buffer := s.engine.framer.GetBuffer()
 		defer s.engine.framer.PutBuffer(buffer)
 		if err := s.readChunk(f, chunk, buffer); err != nil {
-			*chunk = protocol.Chunk{Stream: stream, Last: true, Failure: err.Error()}
+			if errors.Is(err, store.ErrContentMissing) {
+				err = store.ErrContentMissing // A receiver of release 0.4.0 compares its text.
+			}
+			*chunk = protocol.Chunk{Stream: stream, Last: true, Failure: err.Error(), FailureCode: describeError(err, chunkErrors).code}
 		}
 		frame, err = s.connection.encodeFrame(chunk)
 		return err

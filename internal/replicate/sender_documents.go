@@ -3,7 +3,6 @@ package replicate
 import (
 	"bytes"
 	"fmt"
-	"slices"
 
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/revtree"
@@ -27,14 +26,8 @@ const (
 type documentEncoder struct {
 	*session
 	// replyFrames goes before pushedFrames, even in the middle of a batch, so that no reply waits for a long one.
-	replyFrames, pushedFrames []queuedFrame
+	replyFrames, pushedFrames []*protocol.Buffer
 	segmentCount              int
-}
-
-// queuedFrame holds one or more frames of documents.
-type queuedFrame struct {
-	frame *protocol.Buffer
-	sent  []SentDocument
 }
 
 // getScope returns nil unless the peer has named channels. It then gets no state outside them, even one that it may read.
@@ -97,16 +90,13 @@ func (e *documentEncoder) readDocuments(batch *documentBatch, requests []store.T
 			transfer.Data = nil
 		}
 		batch.appendDocument(&document, e.computeSegmentBytes(len(batch.boundaries)))
-		if transfer.Data != nil {
-			batch.sent = e.appendSentDocument(batch.sent, requests[index].ID, &transfer, e.includesAssignment(requests[index].HaveSet, &transfer))
-		}
 		return batch.plainBytes < batchBytes
 	})
 }
 
 // encodeSegments returns the frames of one batch, which share one compressed stream if mayShareStream.
-// sent parallels messages. It is safe for concurrent use.
-func (s *session) encodeSegments(messages []protocol.Message, sent [][]SentDocument, level protocol.Level, mayShareStream bool) (frames []queuedFrame, err error) {
+// It is safe for concurrent use.
+func (s *session) encodeSegments(messages []protocol.Message, level protocol.Level, mayShareStream bool) (frames []*protocol.Buffer, err error) {
 	framer := &s.engine.framer
 	frame, ends := framer.GetBuffer(), []int(nil)
 	if mayShareStream && s.connection.compress && (len(messages) > 1 || level == protocol.LevelDense) {
@@ -118,17 +108,17 @@ func (s *session) encodeSegments(messages []protocol.Message, sent [][]SentDocum
 		}
 	}
 	if err != nil || !s.isResumed {
-		return []queuedFrame{{frame, slices.Concat(sent...)}}, err
+		return []*protocol.Buffer{frame}, err
 	}
 	start := 0
-	for index, end := range ends {
-		frames, start = append(frames, queuedFrame{&protocol.Buffer{Data: bytes.Clone(frame.Data[start:end])}, sent[index]}), end
+	for _, end := range ends {
+		frames, start = append(frames, &protocol.Buffer{Data: bytes.Clone(frame.Data[start:end])}), end
 	}
 	framer.PutBuffer(frame)
 	return frames, nil
 }
 
-func (e *documentEncoder) queueFrames(queue *[]queuedFrame, frames []queuedFrame, segmentCount int) {
+func (e *documentEncoder) queueFrames(queue *[]*protocol.Buffer, frames []*protocol.Buffer, segmentCount int) {
 	*queue, e.segmentCount = append(*queue, frames...), e.segmentCount+segmentCount
 }
 
@@ -146,14 +136,23 @@ func (e *documentEncoder) convertTransfer(request *store.TransferRequest, transf
 	case len(transfer.Data) > maxTransferBytes:
 		return protocol.Document{}, fmt.Errorf("state of %d bytes exceeds the limit of %d", len(transfer.Data), maxTransferBytes)
 	case transfer.Discarded != nil && e.canReportDiscard():
-		return protocol.Document{Kind: protocol.KindRemoval, VersionVector: transfer.Discarded, Discarded: true}, nil
+		document := protocol.Document{Kind: protocol.KindRemoval, VersionVector: transfer.Discarded, Discarded: true}
+		if e.hasCapability(protocol.CapabilityVersion5) {
+			document.KeptVersionVector = transfer.KeptVersionVector
+		}
+		return document, nil
 	case transfer.Removal != nil && !e.hasChannelFilter():
 		return e.encodeRemoval(request.ID, transfer), nil
 	// A client without a checkpoint offers many states that are merely old.
-	case transfer.Data == nil, e.isClient && !e.local.Peer && revtree.IsSuperseded(request.ID, transfer.Data, request.HaveSet):
+	case transfer.Data == nil, e.isClient && !e.local.Peer && revtree.IsSuperseded(request.ID, transfer.Data, request.HaveSet) &&
+		!e.database.MayBeUnacknowledged(request.ID, transfer.Sequence):
 		return protocol.Document{Kind: protocol.KindAbsent}, nil
 	case len(transfer.Data) > batch.inlineBytes:
 		return protocol.Document{Kind: protocol.KindOversized, Length: uint64(len(transfer.Data))}, nil
 	}
-	return batch.addPlainTransfer(transfer)
+	document, err := batch.addPlainTransfer(transfer)
+	if e.listsUnuploadedBlobs() {
+		document.UnuploadedBlobs = e.database.ListUnuploadedBlobs(request.ID)
+	}
+	return document, err
 }

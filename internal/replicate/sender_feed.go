@@ -12,8 +12,7 @@ import (
 )
 
 const (
-	// A session that is resumed or older than countDelay counts up to maxCountedPages of its feed in advance.
-	countDelay      = 2 * time.Second
+	// A session counts its feed in advance, maxCountedPages for each page that it sends.
 	maxCountedPages = 32
 	// A page joins up to maxScanCount scans while it is empty, or while a server looks for conflicts among
 	// fewer than maxConflictPages of entries.
@@ -29,11 +28,15 @@ type feedScanner struct {
 	cursors []store.Cursor
 	handle  *store.Handle
 	watcher *store.Follower
+	// countCursors is where countUnscannedOffers continues, or nil if it has reached the end of the feed.
+	countCursors []store.Cursor
 	// scanNeeded tells that the feed may hold entries after cursors.
 	scanNeeded bool
 	// scanTimer, if not nil, sets scanNeeded when the scan limiter's delay after scanTime has passed.
 	scanTimer <-chan time.Time
 	scanTime  time.Time
+	// endSequence is the last end of the feed that a scan has reached.
+	endSequence uint64
 
 	// peerBuckets is replaced by filter before the first page.
 	peerBuckets []uint64
@@ -48,6 +51,8 @@ type feedScanner struct {
 	isPushing bool
 	skipped   skippedStates
 	hintTime  time.Time
+	// busyTime is when announceBusyGateway last wrote.
+	busyTime time.Time
 }
 
 func (f *feedScanner) handleSubscribe(m *protocol.Subscribe) {
@@ -77,6 +82,9 @@ func (f *feedScanner) handleSubscribe(m *protocol.Subscribe) {
 
 // scanFeed queues the next page.
 func (f *feedScanner) scanFeed(ctx context.Context) error {
+	if err := f.announceBusyGateway(); err != nil {
+		return err
+	}
 	if len(f.peerBuckets) > 0 {
 		if err := f.connection.flush(); err != nil {
 			return err
@@ -87,18 +95,25 @@ func (f *feedScanner) scanFeed(ctx context.Context) error {
 		}
 		f.filter, f.peerBuckets = filter, nil
 	}
-	page := &outgoingPage{isPushed: f.isPushing, hints: f.listDueHints()}
+	page := &outgoingPage{isPushed: f.isPushing, isFirstSync: f.startsFirstSync(), hints: f.listDueHints()}
+	minEntryCount := 1
+	if page.isFirstSync {
+		minEntryCount = maxFirstSyncPages * f.engine.tuning.PageOffers
+	} else if f.isPushing && !f.isResumed && f.pages.sentPageCount == 0 && len(f.push.Edits) > 0 {
+		minEntryCount = maxConflictPages * f.engine.tuning.PageOffers
+	}
 	for scanCount, hasMore := 1, true; hasMore; scanCount++ {
 		if err := f.extendPage(ctx, page); err != nil {
 			return err
 		}
-		seeksConflicts := f.isPushing && !f.isResumed && f.pages.sentPageCount == 0 && len(f.push.Edits) > 0
-		hasMore = !page.isComplete && scanCount < maxScanCount &&
-			(len(page.entries) == 0 || seeksConflicts && len(page.entries) < maxConflictPages*f.engine.tuning.PageOffers)
+		hasMore = !page.isComplete && scanCount < maxScanCount && len(page.entries) < minEntryCount
 	}
 	f.scanNeeded, f.scanTime = !page.isComplete, time.Now()
 	page.scanTime = f.scanTime
 	f.sortEntries(page)
+	if page.isFirstSync && page.isComplete {
+		moveNewestForward(page.entries)
+	}
 	f.pages.unscannedCount = max(0, f.pages.unscannedCount-len(page.entries))
 	if f.push != nil {
 		page.base, page.isAbridged = f.push.Base, len(page.entries) >= f.engine.tuning.AbridgedEntries
@@ -118,6 +133,9 @@ func (f *feedScanner) extendPage(ctx context.Context, page *outgoingPage) error 
 	scanned, isRecent, err := f.readNextPage(ctx)
 	if err == nil {
 		scanned.Entries, err = f.filterEntries(ctx, scanned.Entries)
+	}
+	if err == nil {
+		scanned.Entries, err = f.omitForeignDownloads(ctx, scanned.Entries)
 	}
 	if err != nil {
 		return err
@@ -153,17 +171,7 @@ func (f *feedScanner) sortEntries(page *outgoingPage) {
 		return
 	}
 	// The few conflicts move to the front, which leaves the rest of one channel sorted.
-	var conflicts []pageEntry
-	end := len(page.entries)
-	for i := end - 1; i >= 0; i-- {
-		if entry := &page.entries[i]; entry.isConflict {
-			conflicts = append(conflicts, *entry)
-		} else {
-			end--
-			page.entries[end] = *entry
-		}
-	}
-	copy(page.entries, conflicts)
+	end := len(moveToFront(page.entries, func(entry *pageEntry) bool { return entry.isConflict }))
 	for _, entries := range [][]pageEntry{page.entries[:end], page.entries[end:]} {
 		// Documents of one locality key are adjacent on disk.
 		slices.SortFunc(entries, func(a, b pageEntry) int {
@@ -178,7 +186,7 @@ func (f *feedScanner) sortEntries(page *outgoingPage) {
 
 // finishFeed follows the scan that made page complete. The peer then lacks only later changes.
 func (f *feedScanner) finishFeed(page *outgoingPage) {
-	f.filter, f.knownDigests, f.pages.unscannedCount = nil, nil, 0
+	f.filter, f.knownDigests, f.pages.unscannedCount, f.endSequence = nil, nil, 0, page.through
 	if f.push == nil {
 		return
 	}
@@ -195,6 +203,8 @@ func (f *feedScanner) isSkipped(entry *store.Entry) bool {
 func (f *feedScanner) selectDigest(entry *store.Entry) (digest uint64, isOffered bool) {
 	digest = uint64(entry.Digest)
 	switch {
+	case store.IsPendingRecordID(entry.ID):
+		return digest, f.sendsPendingRecords() && entry.Origin != f.peerOrigins[len(f.peerOrigins)-1]
 	case f.peer.Subscribed && (entry.Departed || entry.Dropped):
 		return 0, true
 	case entry.IsRemovedBySingleCopy && f.local.Subscribed && !slices.Contains(f.peerOrigins, entry.Origin):
@@ -212,7 +222,7 @@ func (f *feedScanner) selectDigest(entry *store.Entry) (digest uint64, isOffered
 // isLackedByPeer guesses whether the state of entry is worth sending unasked.
 func (f *feedScanner) isLackedByPeer(entry *store.Entry) bool {
 	switch {
-	case entry.Sequence <= f.push.Hint, slices.Contains(f.peerOrigins, entry.Origin):
+	case entry.Sequence <= f.push.Hint, slices.Contains(f.peerOrigins, entry.Origin), f.servesGatewayStandbySync():
 		return false
 	case !f.options.Linked || f.local.Peer || f.peer.DocumentCount == 0:
 		return true
@@ -232,20 +242,23 @@ func (f *feedScanner) addKnownDigests(digests map[string]uint64) {
 	}
 }
 
-// countUnscannedOffers gives the peer's progress a total. A short session is spared the second scan.
+// countUnscannedOffers gives the peer's progress a total. A feed that fits into one page is spared the second scan.
 func (f *feedScanner) countUnscannedOffers(ctx context.Context) error {
-	if f.pages.unscannedCount > 0 || !f.scanNeeded || !f.isResumed && time.Since(f.startTime) < countDelay || f.local.Peer || f.documentFilter != nil {
+	if f.pages.unscannedCount > 0 && f.countCursors == nil || !f.scanNeeded || f.local.Peer || f.documentFilter != nil {
 		return nil
 	}
-	cursors := slices.Clone(f.cursors)
+	if f.pages.unscannedCount == 0 {
+		f.countCursors = slices.Clone(f.cursors)
+	}
 	for range maxCountedPages {
-		page, err := f.scanPage(ctx, f.handle, cursors)
+		page, err := f.scanPage(ctx, f.handle, f.countCursors)
 		for i := range page.Entries {
 			if _, isOffered := f.selectDigest(&page.Entries[i]); isOffered && !f.isSkipped(&page.Entries[i]) {
 				f.pages.unscannedCount++
 			}
 		}
 		if err != nil || page.Complete {
+			f.countCursors = nil
 			return err
 		}
 	}
@@ -299,11 +312,52 @@ func (f *feedScanner) getChanges() <-chan struct{} {
 }
 
 func (f *feedScanner) requestScan() {
-	if delay := f.engine.scanLimiter.computeDelay(time.Now(), f.scanTime, f.engine.continuousCount.Load()); delay > 0 {
+	scanTime := f.scanTime
+	if f.syncsShard() {
+		scanTime = alignScanTime(scanTime)
+	}
+	if delay := f.engine.scanLimiter.computeDelay(time.Now(), scanTime, f.engine.continuousCount.Load()); delay > 0 {
 		f.scanTimer = time.After(delay)
 	} else {
 		f.scanNeeded = true
 	}
 }
 
+// followMerges scans the automatic merges that the peer awaits, also in a one-shot session.
+func (f *feedScanner) followMerges() {
+	f.scanNeeded = f.scanNeeded || f.cursors != nil && f.endSequence < f.announcedSequence.Load()
+}
+
+// hasUrgentMerges tells that the catch-up needs a further page, which cannot name a state that a hint has skipped.
+func (f *feedScanner) hasUrgentMerges() bool {
+	return f.endSequence < f.announcedSequence.Load() && !f.hasHint && f.isPushing
+}
+
 func (f *feedScanner) endScanDelay() { f.scanNeeded, f.scanTimer = true, nil }
+
+// sendsPendingRecords is true on a link between hubs, and on one that leads toward them.
+func (s *session) sendsPendingRecords() bool {
+	if s.local.Role == "hub" {
+		return s.peer.Role == "hub" && (s.options.Linked || !s.isClient && s.peer.ReplicaID != 0)
+	}
+	return s.options.Linked && s.peer.Role != tabletRole
+}
+
+// isForeignDepot tells that server is a depot which lacks a channel of the tablet client.
+func isForeignDepot(client, server *protocol.Hello) bool {
+	isForeign := func(channel string) bool { return !includesChannel(server.HeldChannels, channel) }
+	return client.Role == tabletRole && server.Role == "depot" && slices.ContainsFunc(client.RequestedChannels, isForeign)
+}
+
+// omitForeignDownloads removes the states that a tablet has only downloaded, and that its depot does not hold by subscription.
+// The depot could only forward each as a pending record, ahead of the tablet's edits and against their quota.
+func (f *feedScanner) omitForeignDownloads(ctx context.Context, entries []store.Entry) (_ []store.Entry, err error) {
+	if f.options.IsFromServer == nil || len(entries) == 0 || !isForeignDepot(f.local, f.peer) {
+		return entries, nil
+	}
+	err = f.schedule(ctx, func() (err error) {
+		entries, err = f.database.OmitDownloadsOutside(slices.Clone(entries), f.peer.HeldChannels, f.options.IsFromServer)
+		return err
+	})
+	return entries, err
+}

@@ -27,7 +27,7 @@ type attachmentOpening struct {
 func (s *fetchServer) startOpenings(stream uint64) {
 	fetches, handle := s.streams[stream], s.options.Handle
 	for _, f := range fetches[:min(len(fetches), openingWindow)] {
-		if f.leasedBlob == [32]byte{} || f.opening != nil || f.attachment != nil || !handle.IsAttachmentRemote(f.SHA256) {
+		if f.leasedBlob == [32]byte{} || f.opening != nil || f.attachment != nil || !f.IsOptional && !handle.IsAttachmentRemote(f.SHA256) {
 			continue
 		}
 		ctx, cancel := context.WithCancel(context.Background())
@@ -47,6 +47,9 @@ func (s *fetchServer) startOpenings(stream uint64) {
 // an upstream depot too, which may be unable to read the document on the hubs.
 // It runs beside the sender's goroutine.
 func (s *fetchServer) serveOrRelayAttachment(ctx context.Context, peer string, m *protocol.Fetch) (*blob.Reader, error) {
+	if m.IsOptional && s.options.Handle.WaitForUpload(ctx, m.ID, m.SHA256) {
+		return nil, errHeldByHub
+	}
 	content, err := s.serveAttachment(peer, m)
 	if !errors.Is(err, store.ErrNotDownloaded) {
 		return content, err

@@ -27,6 +27,8 @@ type pageQueue struct {
 	lastOfferingPage  uint64 // the number of the last page that had offers
 	firstCompletePage uint64 // the number of the first page that reached the end of the feed
 	acknowledgement   protocol.Acknowledgement
+	// isLastPageComplete tells that page number sentPageCount reached the end of the feed.
+	isLastPageComplete bool
 }
 
 // isPeerSettled also considers an acknowledgement that the end of the session has overtaken.
@@ -44,6 +46,8 @@ type outgoingPage struct {
 	scanTime               time.Time
 	// isRecent tells that the entries and their records came from memory.
 	isRecent bool
+	// isFirstSync tells that the receiver is an empty tablet.
+	isFirstSync bool
 
 	// The remaining fields are those of protocol.Changes, which carries the page if isPushed.
 	isPushed, isResent, isAbridged bool
@@ -74,10 +78,15 @@ func (q *pageQueue) isPageWindowOpen() bool {
 	return q.sentPageCount-q.acknowledgement.PageCount < pageWindow
 }
 
-// queuePage delays an empty page for a peer that has acknowledged everything.
+// mayDelayEmptyPage tells that the peer has acknowledged everything, or in the session of a shard will do so without a further page.
+// There the commits of other shards would otherwise follow each unacknowledged page with another.
+func (q *pageQueue) mayDelayEmptyPage() bool {
+	willSettle := q.acknowledgement.PageCount == q.sentPageCount || q.syncsShard() && q.isLastPageComplete
+	return q.local.Continuous && q.firstCompletePage > 0 && q.acknowledgement.Settled && willSettle
+}
+
 func (q *pageQueue) queuePage(page *outgoingPage) {
-	isPeerIdle := q.local.Continuous && q.acknowledgement.Settled && q.acknowledgement.PageCount == q.sentPageCount && q.firstCompletePage > 0
-	if len(page.entries) > 0 || !page.isComplete || !isPeerIdle {
+	if len(page.entries) > 0 || !page.isComplete || !q.mayDelayEmptyPage() {
 		q.setUnsentPage(page)
 		return
 	}
@@ -106,7 +115,8 @@ func (q *pageQueue) recordPage(entryCount int, through uint64, isComplete bool) 
 	if len(page.entries) == 0 {
 		q.unsentPage = nil
 	}
-	q.sentPageCount++
+	q.sentPageCount, q.isLastPageComplete = q.sentPageCount+1, isComplete
+	q.acknowledgementTimer.Load().recordPage(q.sentPageCount, q.connection.bytesWritten.Load())
 	if isComplete {
 		q.firstCompletePage = cmp.Or(q.firstCompletePage, q.sentPageCount)
 		q.deliveries.recordFeedEnd(&q.deliveries.push, through, page.scanTime)

@@ -31,6 +31,7 @@ func (q *replyQueue) handleRequest(ctx context.Context, m *protocol.Request) err
 		return nil
 	}
 	requests := make([]store.TransferRequest, len(m.Items))
+	abbreviatesPaths := q.abbreviatesPaths()
 	for i, item := range m.Items {
 		switch {
 		case !m.ForPage:
@@ -40,7 +41,7 @@ func (q *replyQueue) handleRequest(ctx context.Context, m *protocol.Request) err
 		default:
 			return fmt.Errorf("%w: index %d in a page of %d offers", protocol.ErrMalformed, item.Index, len(entries))
 		}
-		requests[i].HaveSet = item.HaveSet
+		requests[i].HaveSet, requests[i].AbbreviatesTombstones = item.HaveSet, abbreviatesPaths && len(item.HaveSet) == 0
 		if err := q.filterRequest(ctx, &requests[i]); err != nil {
 			return err
 		}
@@ -62,11 +63,11 @@ func (q *replyQueue) queueReplies(ctx context.Context) error {
 			return err
 		}
 		q.sentDocumentCount.Add(int64(len(batch.documents)))
-		messages, sent := batch.listSegments()
+		messages := batch.listSegments()
 		if !q.isResumed && !q.connection.compress {
-			messages, sent = []protocol.Message{&protocol.Documents{Documents: batch.documents}}, [][]SentDocument{batch.sent}
+			messages = []protocol.Message{&protocol.Documents{Documents: batch.documents}}
 		}
-		frames, err := q.encodeSegments(messages, sent, protocol.LevelFast, !q.encoder.isInPushedBatch())
+		frames, err := q.encodeSegments(messages, protocol.LevelFast, !q.encoder.isInPushedBatch())
 		q.encoder.queueFrames(&q.encoder.replyFrames, frames, len(messages))
 		return err
 	})

@@ -121,7 +121,7 @@ func (s *fetchServer) assembleHaveSet(fetch *protocol.Fetch, chunk *protocol.Chu
 }
 
 func (s *fetchServer) buildStateStagedTransfer(f *outgoingFetch, haveSet []byte) (stagedItem, error) {
-	requests := []store.TransferRequest{{ID: f.ID, HaveSet: haveSet, MaxBodyBytes: maxStagedTransferBodyBytes}}
+	requests := []store.TransferRequest{{ID: f.ID, HaveSet: haveSet, MaxBodyBytes: maxStagedTransferBodyBytes, AbbreviatesTombstones: len(haveSet) == 0 && s.abbreviatesPaths()}}
 	if err := s.filterRequest(context.Background(), &requests[0]); err != nil {
 		return stagedItem{}, err
 	}
@@ -140,11 +140,7 @@ func (s *fetchServer) buildStateStagedTransfer(f *outgoingFetch, haveSet []byte)
 			return nil
 		})
 	}
-	attestations, err := s.listAttestations(batch.sent)
-	if err != nil {
-		return stagedItem{}, err
-	}
-	return s.encodeStagedTransfer(s.connection.compress, attestations, &protocol.Documents{Documents: batch.documents})
+	return s.encodeStagedTransfer(s.connection.compress, new(protocol.Attestations), &protocol.Documents{Documents: batch.documents})
 }
 
 // readRetainedState answers the only one of requests, and retains the bodies that the answer omits. The caller releases batch, also after an error.

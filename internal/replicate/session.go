@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// A catch-up is scheduled by its start time until it has moved, scanned or waited this much.
+	// A catch-up is scheduled by its start time until it has moved, scanned or been active this much.
 	// After that each unit of work queues again, so large transfers yield to small ones.
 	priorityBytes    = 4 << 20
 	priorityEntries  = 4 * protocol.MaxPageOffers
@@ -62,6 +62,8 @@ type session struct {
 	documentFilter *DocumentFilter
 	// hasHint tells that the client's pull starts from a hint. It is set before senderStart is closed.
 	hasHint bool
+	// prefersCheckpoint makes a client propose a checkpoint even if it has a further hint.
+	prefersCheckpoint bool
 	// clientHello is local as a client sends it. channelLists is what the Hello of this node replaced with a digest, or nil.
 	clientHello  *protocol.Hello
 	channelLists *stagedItem
@@ -87,14 +89,20 @@ type session struct {
 	queuedBytes           atomic.Int64
 	latestAcknowledgement atomic.Pointer[protocol.Acknowledgement]
 	latestReceipt         atomic.Pointer[protocol.Receipt]
+	// acknowledgementTimer is nil except in the session of a Client, and between hubs.
+	acknowledgementTimer atomic.Pointer[acknowledgementTimer]
 	// unsentReceipt is the byte count that the sender must confirm to the peer, or 0.
 	unsentReceipt atomic.Int64
 	// hasAdvanced tells that the session has done work that the next one need not repeat.
 	hasAdvanced       atomic.Bool
 	sentDocumentCount atomic.Int64
 	scannedEntryCount atomic.Int64
+	// slotWaitNanoseconds sums the time for which units of work have waited for the scheduler.
+	slotWaitNanoseconds atomic.Int64
 	// offeredThrough bounds what the peer may acknowledge.
 	offeredThrough atomic.Uint64
+	// mergedSequence is that of the last automatic merge of an upload, and announcedSequence one that is durable and that the peer awaits.
+	mergedSequence, announcedSequence atomic.Uint64
 	// The receiver raises pullStage, which passes conflicts and then peerDigests to the sender.
 	// peerDigests holds the states that a peer without a checkpoint is known to have.
 	pullStage   atomic.Int32
@@ -179,11 +187,14 @@ func (s *session) schedule(ctx context.Context, work func() error) error {
 	if s.local.Peer {
 		return work()
 	}
-	class, priority := s.computePriority(time.Now())
+	requestTime := time.Now()
+	class, priority := s.computePriority(requestTime)
 	if err := s.engine.scheduler.Acquire(ctx, class, priority); err != nil {
 		return err
 	}
-	defer s.engine.scheduler.Release()
+	admissionTime := time.Now()
+	defer func() { s.engine.scheduler.ReleaseUnit(class, time.Since(admissionTime)) }()
+	s.slotWaitNanoseconds.Add(int64(admissionTime.Sub(requestTime)))
 	return work()
 }
 
@@ -193,11 +204,20 @@ func (s *session) computePriority(now time.Time) (scheduler.Class, time.Time) {
 		return scheduler.Live, now
 	default:
 	}
-	movedBytes := s.connection.bytesRead.Load() + s.connection.bytesWritten.Load()
-	if movedBytes < priorityBytes && s.scannedEntryCount.Load() < priorityEntries && now.Sub(s.startTime) < priorityDuration {
-		return scheduler.CatchUp, s.startTime
+	class := scheduler.CatchUp
+	if s.servesEmptyTablet() {
+		class = scheduler.FirstSync
 	}
-	return scheduler.CatchUp, now
+	movedBytes := s.connection.bytesRead.Load() + s.connection.bytesWritten.Load()
+	if movedBytes < priorityBytes && s.scannedEntryCount.Load() < priorityEntries && s.measureActiveDuration(now) < priorityDuration {
+		return class, s.startTime
+	}
+	return class, now
+}
+
+// measureActiveDuration returns the session's age, less its waits for the scheduler. Concurrent waits may make it negative.
+func (s *session) measureActiveDuration(now time.Time) time.Duration {
+	return now.Sub(s.startTime) - time.Duration(s.slotWaitNanoseconds.Load())
 }
 
 // computePartLimit returns the number of processors that the session may use now.
@@ -238,6 +258,7 @@ func (s *session) updateProgress(update func(*Progress)) {
 	defer s.mutex.Unlock()
 	p := &s.progress
 	update(p)
+	p.Pull.Settled = p.Pull.Settled && !p.awaitsMerges()
 	p.BytesReceived, p.BytesSent = s.connection.bytesRead.Load(), s.connection.bytesWritten.Load()
 	p.updateCaughtUp()
 	p.isPeer, p.oneShotStartTime = s.local.Peer, time.Time{}

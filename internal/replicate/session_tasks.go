@@ -96,7 +96,7 @@ func (s *session) start(parent context.Context, conn net.Conn, onEnd func(Result
 			return fmt.Errorf("sync handshake: %w", err)
 		}
 		s.selectDeliveries()
-		s.startSendClocks()
+		s.startFramePrefixes()
 		close(s.established)
 		// The reader outlasts the catch-up, so it does not inherit the deep stack of the handshake.
 		tasks.startTask(s.readMessages)

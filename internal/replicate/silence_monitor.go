@@ -15,6 +15,10 @@ import (
 type silenceMonitor struct {
 	// changed reports that a byte is due earlier, or more urgently, than getSilence has last returned.
 	changed chan struct{}
+	// heartbeats reports each heartbeat, writes each write, and suspicions each heartbeat of a slow server.
+	heartbeats, writes, suspicions chan struct{}
+	// standbyOffered is closed by the first Heartbeat.OffersStandby.
+	standbyOffered chan struct{}
 
 	mutex sync.Mutex
 	// The interval is 0 until the server's Hello.
@@ -31,6 +35,9 @@ type silenceMonitor struct {
 	// responseDelay is the time of the upgrade or, if that carried no Hello, of the first read. Unlike the
 	// handshakes, it includes what lies behind a proxy. It and reconnectWindow are 0 until they are known.
 	responseDelay, reconnectWindow time.Duration
+	// heartbeat is the latest one, and heartbeatTime its arrival.
+	heartbeat     protocol.Heartbeat
+	heartbeatTime time.Time
 }
 
 // silence describes the time since a client last heard its server. Its times omit the network's delay.
@@ -41,10 +48,21 @@ type silence struct {
 	// isRoutine tells that only such a heartbeat is due.
 	isRoutine, hasHello            bool
 	responseDelay, reconnectWindow time.Duration
+	heartbeatTime                  time.Time
+	heartbeat                      protocol.Heartbeat
 }
 
-func newSilenceMonitor() *silenceMonitor {
-	return &silenceMonitor{changed: make(chan struct{}, 1), waitTime: time.Now()}
+func newSilenceMonitor(suspicions chan struct{}) *silenceMonitor {
+	return &silenceMonitor{
+		changed: make(chan struct{}, 1), heartbeats: make(chan struct{}, 1), writes: make(chan struct{}, 1), suspicions: suspicions,
+		standbyOffered: make(chan struct{}), waitTime: time.Now(),
+	}
+}
+
+func (m *silenceMonitor) getReconnectWindow() time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.reconnectWindow
 }
 
 func (m *silenceMonitor) update(change func()) {
@@ -68,6 +86,7 @@ func (m *silenceMonitor) getSilence() silence {
 
 func (m *silenceMonitor) computeSilence() silence {
 	s := silence{startTime: cmp.Or(m.waitTime, time.Now()), hasHello: m.interval > 0, responseDelay: m.responseDelay, reconnectWindow: m.reconnectWindow}
+	s.heartbeatTime, s.heartbeat = m.heartbeatTime, m.heartbeat
 	if m.raw != nil {
 		s.startTime = selectLater(s.startTime, m.raw.GetArrivalTime())
 	}
@@ -96,6 +115,7 @@ func (m *silenceMonitor) expectAnswer() { m.update(func() { m.hasBufferedRequest
 
 func (m *silenceMonitor) recordWrite() {
 	m.update(func() {
+		notify.Send(m.writes)
 		if m.hasBufferedRequest {
 			m.requestTime, m.hasBufferedRequest = cmp.Or(m.requestTime, time.Now()), false
 		}
@@ -121,6 +141,14 @@ func (m *silenceMonitor) recordMessage(message protocol.Message) {
 		if isHeartbeat {
 			m.interval = cmp.Or(decodeInterval(heartbeat), m.interval)
 			m.reconnectWindow = time.Duration(min(heartbeat.ReconnectMilliseconds, uint64(maxReconnectWindow.Milliseconds()))) * time.Millisecond
+			m.heartbeatTime, m.heartbeat = time.Now(), *heartbeat
+			notify.Send(m.heartbeats)
+			if heartbeat.IsSlow {
+				notify.Send(m.suspicions)
+			}
+			if heartbeat.OffersStandby && !notify.IsClosed(m.standbyOffered) {
+				close(m.standbyOffered)
+			}
 		}
 		m.isInFrame = false
 	})

@@ -132,7 +132,7 @@ func (q *requestQueue) requestStaleStates(ctx context.Context) error {
 	}
 	comparisons, err := q.compareOffers(ctx, offers)
 	for index, comparison := range comparisons {
-		if id := offers[index].ID; comparison.Equal && q.checkpoint.deferred[id] == "" {
+		if id := offers[index].ID; comparison.Equal && q.checkpoint.deferred[id].code == "" {
 			q.retries.urgentIDs = append(q.retries.urgentIDs, id)
 		}
 	}

@@ -33,6 +33,8 @@ type watchdog struct {
 	serverIndex int
 	// lateness is the longest by which a byte has been late and has still arrived. It decays while the session is idle.
 	lateness time.Duration
+	// comparisonTime is the earliest time to compare a slow server with its standby again.
+	comparisonTime time.Time
 }
 
 // run returns nil when ctx ends, and otherwise the error that ends the session. It may leave a
@@ -56,12 +58,16 @@ func (w *watchdog) run(ctx context.Context) error {
 				continue
 			case <-wakeups.Edits: // The session sends the edit.
 				continue
+			case <-monitor.suspicions:
+				if err := w.compareServers(ctx, monitor.getSilence()); err != nil || ctx.Err() != nil {
+					return err
+				}
+				continue
 			case <-ctx.Done():
 				return nil
 			case <-wakeups.Checks:
 				if current.idleInterval > 0 {
-					h := &w.session.connection.heartbeater
-					h.update(func() { h.requestedInterval = current.idleInterval }) // The server confirms it.
+					w.requestHeartbeat(current)
 					current.dueTime = time.Now()
 					deadline = current.dueTime.Add(w.computeMargin(current))
 				}
@@ -73,11 +79,21 @@ func (w *watchdog) run(ctx context.Context) error {
 	}
 }
 
+// requestHeartbeat repeats the interval of an idle session, which the server confirms at once.
+func (w *watchdog) requestHeartbeat(current silence) {
+	h := &w.session.connection.heartbeater
+	h.update(func() { h.requestedInterval = current.idleInterval })
+}
+
+func (w *watchdog) estimateRoundTrip(current silence) time.Duration {
+	// The first packet of a connection may have waited behind the last ones of its predecessor.
+	roundTrip := w.client.dialer.roundTrip
+	return min(roundTrip, cmp.Or(current.responseDelay, roundTrip))
+}
+
 func (w *watchdog) computeMargin(current silence) time.Duration {
 	d := &w.client.dialer
-	// The first packet of a connection may have waited behind the last ones of its predecessor.
-	roundTrip := min(d.roundTrip, cmp.Or(current.responseDelay, d.roundTrip))
-	margin := max(minMargin, marginRoundTrips*roundTrip, max(w.lateness, current.responseDelay)*3/2)
+	margin := max(minMargin, marginRoundTrips*w.estimateRoundTrip(current), max(w.lateness, current.responseDelay)*3/2)
 	if progress := w.session.getProgress(); progress.hasSettled || w.session.hasAdvanced.Load() {
 		return margin
 	}

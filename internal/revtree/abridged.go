@@ -1,8 +1,8 @@
 package revtree
 
 import (
-	"bytes"
 	"encoding/binary"
+	"slices"
 )
 
 // The functions in this file serve an encoding that omits what its receiver can derive.
@@ -36,6 +36,55 @@ func (l *EncodedLeaf) GetNewestAncestors(count int) []byte {
 	return l.getPath().ancestors.takeNewest(count).data
 }
 
+// GetAncestor returns the id of generation on the valid path of l, which may be l.ID, or else the zero id.
+func (l *EncodedLeaf) GetAncestor(generation uint64) RevisionID {
+	switch p := l.getPath(); {
+	case generation == l.ID.generation:
+		return l.ID
+	case generation > l.ID.generation || generation < p.getRootGeneration():
+		return RevisionID{}
+	default:
+		return newDecodedRevisionID(generation, p.getEncodedAncestor(generation))
+	}
+}
+
+// DecodeParent returns the first of l.Ancestors, which may be malformed, or else the zero id.
+func (l *EncodedLeaf) DecodeParent() RevisionID {
+	d := newDecoder(l.Ancestors)
+	if len(l.Ancestors) == 0 || l.ID.generation < 2 || d.readEncodedHash() == nil || d.HasFailed {
+		return RevisionID{}
+	}
+	return newDecodedRevisionID(l.ID.generation-1, d.getBytesSince(l.Ancestors))
+}
+
+// IsDeleted reports whether l is a tombstone.
+func (l *EncodedLeaf) IsDeleted() bool { return l.Flags&flagDeleted != 0 }
+
+// HasAttachments reports whether l.Fields lists any.
+func (l *EncodedLeaf) HasAttachments() bool { return l.Flags&flagHasAttachments != 0 }
+
+// AppendAncestor appends id in the form of EncodedLeaf.Ancestors.
+func AppendAncestor(ancestors []byte, id RevisionID) []byte { return id.appendEncodedHash(ancestors) }
+
+// PackAncestors appends the hashes of valid ancestors without their tags. It returns false if one is opaque.
+func PackAncestors(dst, ancestors []byte) (_ []byte, isPacked bool) {
+	for ; len(ancestors) > 0; ancestors = ancestors[1+binaryHashLength:] {
+		if ancestors[0] != 0 {
+			return nil, false
+		}
+		dst = append(dst, ancestors[1:1+binaryHashLength]...)
+	}
+	return dst, true
+}
+
+// UnpackAncestors is the inverse of PackAncestors.
+func UnpackAncestors(dst, packed []byte) []byte {
+	for hash := range slices.Chunk(packed, binaryHashLength) {
+		dst = append(append(dst, 0), hash...)
+	}
+	return dst
+}
+
 // ListsAncestor reports whether id is among l.Ancestors, which may be malformed.
 func (l *EncodedLeaf) ListsAncestor(id RevisionID) bool {
 	if id.generation >= l.ID.generation {
@@ -46,7 +95,7 @@ func (l *EncodedLeaf) ListsAncestor(id RevisionID) bool {
 		remaining = remaining[min(getEncodedHashLength(remaining[0]), len(remaining)):]
 	}
 	var buffer [1 + MaxHashLength]byte
-	return bytes.HasPrefix(remaining, id.appendEncodedHash(buffer[:0]))
+	return len(remaining) > 0 && isSameHash(id.generation, remaining[:min(getEncodedHashLength(remaining[0]), len(remaining))], id.appendEncodedHash(buffer[:0]))
 }
 
 // FindForkGeneration returns the generation of the newest ancestor of l that the path of other includes, or 0.

@@ -1,7 +1,5 @@
 package revtree
 
-import "slices"
-
 // A salvaged leaf cannot keep its dots, because their version vector entries would also cover the leaves that were lost.
 // It gets the alias of each: the same ordinal under a writer id that depends on that ordinal, and so covers no other
 // revision. A version vector that proves either a dot or its alias therefore proves the revision.
@@ -38,12 +36,4 @@ func (m *merger) provesAlias(dot Dot, isLocal bool) bool {
 		}
 	}
 	return false
-}
-
-// CoversLeaf is CoversAny that also accepts the alias of a dot, and the dot of an alias.
-func (s VersionVector) CoversLeaf(dots []Dot) bool {
-	return slices.ContainsFunc(dots, func(dot Dot) bool {
-		offset, minCounter := computeAliasOffset(dot), clearChecksum(dot.Counter)
-		return s.Covers(dot) || s.Counter(dot.Writer+offset) >= minCounter || s.Counter(dot.Writer-offset) >= minCounter
-	})
 }

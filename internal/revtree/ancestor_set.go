@@ -19,6 +19,7 @@ func newAncestorSet() *ancestorSet {
 
 func (a *ancestorSet) add(id RevisionID) {
 	a.members[encodedAncestor{id.generation, string(id.appendEncodedHash(nil))}] = true
+	a.members[encodedAncestor{id.generation, string(appendAbbreviation(nil, id.Fingerprint()))}] = true
 	a.minGeneration, a.maxGeneration = min(a.minGeneration, id.generation), max(a.maxGeneration, id.generation)
 }
 

@@ -6,6 +6,9 @@ import (
 	"slices"
 )
 
+// MaxExportedFingerprintBytes keeps _revisions within document.MaxBodyBytes.
+const MaxExportedFingerprintBytes = 2 << 20
+
 // Ancestry identifies the superseded revisions of an exported document, which its paths do not list once they are pruned.
 // Its version vector is true only of a state that contains all of Leaves. Its numbers are binary, because JSON tools round 64-bit integers.
 type Ancestry struct {
@@ -20,7 +23,7 @@ type Ancestry struct {
 	// WriterEntries is the result of AppendVersionVector, without the reserved entries.
 	WriterEntries []byte            `json:"writers"`
 	Fingerprints  FingerprintBlocks `json:"fingerprints,omitempty"`
-	// DeleteConflictCounter is set only for NewFingerprintRouting, whose Routing has none.
+	// DeleteConflictCounter is set only in a discard file of release 0.4.0, whose Routing has none.
 	DeleteConflictCounter uint64 `json:"delete_conflict,omitzero"`
 }
 
@@ -63,8 +66,8 @@ func (a *Ancestry) DecodeWriterEntries() (VersionVector, error) {
 
 // AppliesTo reports whether a, which may be nil, is true of the state s of documentID. Applied to any other
 // state, its version vector would cover a leaf that s lacks, and so delete that from every peer.
-func (a *Ancestry) AppliesTo(documentID string, s *State) bool {
-	return a != nil && a.DocumentID == documentID && !slices.ContainsFunc(a.Leaves, func(id RevisionID) bool { return !s.Contains(id) })
+func (a *Ancestry) AppliesTo(documentID string, s *State, wasPruned func(RevisionID) bool) bool {
+	return a != nil && a.DocumentID == documentID && !slices.ContainsFunc(a.Leaves, func(id RevisionID) bool { return !s.Contains(id) && !wasPruned(id) })
 }
 
 // MergeWriterEntries merges entries, the version vector of an Ancestry that applies to s, and the dots of its leaves, by which
@@ -94,33 +97,18 @@ func (a *Ancestry) hasFingerprint(id RevisionID) bool {
 	}
 	fingerprint := id.Fingerprint()
 	for encoded := range slices.Chunk(a.Fingerprints[blockStart], 8) {
-		if binary.LittleEndian.Uint64(encoded) == fingerprint {
+		if stored := binary.LittleEndian.Uint64(encoded); stored == fingerprint || stored == ToggleCovered(fingerprint) {
 			return true
 		}
 	}
 	return false
 }
 
-// NewFingerprintRouting returns a Routing that only has the fingerprints and the delete conflict counter of a.
-func NewFingerprintRouting(a Ancestry) *Routing {
+// omitWriters returns a without its version vector and dots.
+func (a Ancestry) omitWriters() *Ancestry {
 	a.WriterEntries = AppendVersionVector(nil, nil)
 	a.LeafDots = slices.Repeat([][]byte{a.WriterEntries}, len(a.Leaves))
-	return &Routing{Ancestry: &a}
-}
-
-// HasOnlyFingerprints reports whether r is a result of NewFingerprintRouting.
-func (r *Routing) HasOnlyFingerprints() bool {
-	return r.Ancestry != nil && len(r.ChannelNumbers) == 0 && slices.Equal(r.Ancestry.WriterEntries, AppendVersionVector(nil, nil))
-}
-
-// ListPrunedAncestors returns the leaves of s that a has superseded and that id may descend from, if id is the winner of a.
-func (a *Ancestry) ListPrunedAncestors(documentID string, s *State, id RevisionID) (ancestors []RevisionID) {
-	for _, b := range s.branches {
-		if a.DocumentID == documentID && slices.Index(a.Leaves, id) == 0 && b.ID.generation < id.generation && a.hasFingerprint(b.ID) {
-			ancestors = append(ancestors, b.ID)
-		}
-	}
-	return ancestors
+	return &a
 }
 
 // RemovePrunedLeaves removes the leaves that an Ancestry, which applies to s, shows to be superseded.
@@ -135,26 +123,4 @@ func (s *State) RemovePrunedLeaves(a *Ancestry) {
 			s.removeBranch(b)
 		}
 	}
-}
-
-// HasSeenRivals reports whether the export of a, which may be nil, has seen each leaf of s with which the leaf id could
-// form a delete conflict: the winner or an ancestor of it if id is a tombstone, and otherwise every tombstone.
-func (a *Ancestry) HasSeenRivals(s *State, id RevisionID) bool {
-	leaf := s.Leaf(id)
-	if a == nil || leaf == nil {
-		return false
-	}
-	isLeaf := func(id RevisionID) bool { return slices.Contains(a.Leaves, id) }
-	if leaf.Deleted {
-		return a.hasFingerprint(s.Winner().ID) || slices.ContainsFunc(s.Path(s.Winner().ID), isLeaf)
-	}
-	return !slices.ContainsFunc(s.branches, func(b *branch) bool { return b.Deleted && !isLeaf(b.ID) && !a.hasFingerprint(b.ID) })
-}
-
-// LacksTombstone reports whether s has a tombstone that the export of a has not seen. It is false if a is nil or malformed.
-func (a *Ancestry) LacksTombstone(s *State) bool {
-	entries, err := a.DecodeWriterEntries()
-	return a != nil && err == nil && slices.ContainsFunc(s.branches, func(b *branch) bool {
-		return b.Deleted && !slices.Contains(a.Leaves, b.ID) && !a.hasFingerprint(b.ID) && !entries.CoversAny(b.Dots)
-	})
 }

@@ -10,7 +10,8 @@ import (
 
 // The encoding of a state, on disk and inside a transfer. Integers are uvarints.
 //
-//	state:       version vector, channel history, leaf count, leaves by descending id
+//	state:       version vector, fields, leaf count, leaves by descending id
+//	fields:      [routingMarker, byte length, routing state], channel history
 //	leaf:        id, flags, [dots], [channels], [attachments], ancestors, body
 //	ancestors:   count, byte length, encoded hashes
 //	attachments: byte length, count, attachments
@@ -33,7 +34,7 @@ const (
 // AppendState appends the encoding of s, with the bodies that are loaded.
 func AppendState(dst []byte, s *State) []byte {
 	branches := s.getSortedBranches()
-	dst = appendStateHeader(dst, s.versionVector, s.channelHistory, len(branches))
+	dst = s.appendHeader(dst, s.versionVector, len(branches))
 	for _, b := range branches {
 		dst = appendLeafHeader(dst, &b.Leaf, s.getOmissionFlags(b))
 		dst = appendLeafPayload(dst, b.ancestors, b.Body)
@@ -49,7 +50,9 @@ func DecodeState(data []byte) (*State, error) {
 	if err := d.checkEnd(); err != nil {
 		return nil, err
 	}
-	return newState(content.branches, content.versionVector, content.channelHistory), nil
+	s := newState(content.branches, content.versionVector, content.channelHistory)
+	s.carriedRouting = content.carriedRouting
+	return s, nil
 }
 
 func (s *State) getOmissionFlags(b *branch) (flags byte) {
@@ -62,8 +65,8 @@ func (s *State) getOmissionFlags(b *branch) (flags byte) {
 	return flags
 }
 
-func appendStateHeader(dst []byte, versionVector VersionVector, channelHistory []string, leafCount int) []byte {
-	return binary.AppendUvarint(appendChannels(AppendVersionVector(dst, versionVector), channelHistory), uint64(leafCount))
+func (s *State) appendHeader(dst []byte, versionVector VersionVector, leafCount int) []byte {
+	return binary.AppendUvarint(s.appendFields(AppendVersionVector(dst, versionVector)), uint64(leafCount))
 }
 
 func appendText(dst []byte, text string) []byte {
@@ -122,11 +125,11 @@ func appendLeafPayload(dst []byte, ancestors ancestorList, body []byte) []byte {
 // that need no path search. content.kind must be set.
 func (d *decoder) readContent(content *Transfer) {
 	content.versionVector = d.readDots(nil)
-	content.channelHistory = d.readChannels(MergeLimitFactor * MaxChannelHistory)
+	content.carriedRouting, content.channelHistory = d.readFields()
 	leafCount := d.readCount("leaf", MergeLimitFactor*MaxLeaves, minLeafBytes)
 	isWhole := content.kind != transferDifference
-	if isWhole && leafCount == 0 && len(content.versionVector)+len(content.channelHistory) > 0 {
-		d.reportInvalid("a version vector or channel history without a leaf")
+	if isWhole && leafCount == 0 && (len(content.versionVector)+len(content.channelHistory) > 0 || content.HasRouting()) {
+		d.reportInvalid("a version vector, channel history or routing state without a leaf")
 	}
 	allowedFlags := byte(standaloneLeafFlags)
 	if isWhole && leafCount == 1 {
@@ -225,6 +228,8 @@ func (d *decoder) readAncestors(generation uint64) ancestorList {
 	for range count {
 		if len(section.Data) > binaryHashLength && section.Data[0] == 0 {
 			section.Data = section.Data[1+binaryHashLength:]
+		} else if isAbbreviation(section.Data) {
+			section.ReadBytes(uint64(len(abbreviationPrefix) + AbbreviationBytes))
 		} else if section.readEncodedHash() == nil {
 			break
 		}
@@ -251,7 +256,7 @@ func (s *State) Validate() error {
 		return err
 	}
 	if decoded.Digest() != s.Digest() || decoded.liveLeafCount != s.liveLeafCount || decoded.maxGeneration != s.maxGeneration ||
-		!slices.Equal(decoded.CurrentChannels(), s.CurrentChannels()) || len(s.branches) > 0 && decoded.Winner().ID != s.Winner().ID {
+		!slices.Equal(decoded.LeafChannels(), s.LeafChannels()) || len(s.branches) > 0 && decoded.Winner().ID != s.Winner().ID {
 		return fmt.Errorf("%w: derived fields disagree with the leaves", ErrInvalidEncoding)
 	}
 	for _, b := range s.branches {

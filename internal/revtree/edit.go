@@ -36,18 +36,17 @@ type Options struct {
 	VerifyID func(leaf *Leaf, parent RevisionID) bool
 	// RankBody, if set, ranks bodies to which LoadContent gives one hash. The higher replaces the lower. parent is as for VerifyID.
 	RankBody func(leaf *Leaf, parent RevisionID) int
-	// WasPruned, if set, reports whether id is known to have had a descendant. It
-	// is called for a revision that would otherwise become a conflict, and to find a tombstone's fork.
-	WasPruned func(id RevisionID) bool
-	// RequiresFingerprints, with WasPruned, refuses a transfer that leaves a gap in the known ids and has no
-	// fingerprints. Those that it has discard local leaves, and are passed to OnPrune.
-	RequiresFingerprints bool
-	// ToleratesGaps limits that refusal to a gap that may contain a local leaf.
-	ToleratesGaps bool
-	// DetectsPathGap, with WasPruned, sets Result.HasPathGap also for a sender that cannot send fingerprints.
-	DetectsPathGap bool
-	// DefersFingerprints replaces that refusal with Result.NeedsFingerprints.
-	DefersFingerprints bool
+	// HasFingerprint, if set, reports whether OnPrune has received fingerprint for a generation of the same block. It
+	// is called for a revision that would otherwise become a conflict or be discarded, and to find a tombstone's fork.
+	HasFingerprint func(generation, fingerprint uint64) bool
+	// LoadGaps, if set, returns the gaps of the node, which the mutation updates. It requires HasFingerprint and OnPrune.
+	LoadGaps func() *Gaps
+	// IsUnacknowledged, if set, reports whether this node has written leaf, and may have the only copy. No counter discards such a leaf.
+	IsUnacknowledged func(leaf *Leaf) bool
+	// KeepsAbbreviations is set on a tablet. Otherwise a received path ends before its first abbreviated ancestor.
+	KeepsAbbreviations bool
+	// FingerprintDemand requires LoadGaps.
+	FingerprintDemand FingerprintDemand
 	// OnPrune, if set, receives the generation and fingerprint of each superseded
 	// id that leaves a path. Another path may still hold that id.
 	OnPrune func(generation, fingerprint uint64)
@@ -72,15 +71,15 @@ type Result struct {
 	// ReissuedLeaves counts the leaves that a version vector covered without a possible
 	// descendant, and that were kept under a new dot. The store raises an alarm if it is nonzero.
 	ReissuedLeaves int
+	// UnacknowledgedLeaves counts those of them that lie in a gap, and may have a descendant whose fingerprint the sender lacks.
+	UnacknowledgedLeaves int
 	// WriterReused is set if the sender showed a counter of Options.Writer that
 	// this state never issued. The store raises an alarm.
 	WriterReused bool
 	// HasInvalidCounter is set if the merge stored a counter with a wrong checksum. The store raises an alarm.
 	HasInvalidCounter bool
-	// HasPathGap is set, under Options.RequiresFingerprints or DetectsPathGap, if the path of an added leaf starts above ids that this node had never seen.
+	// HasPathGap is set, under Options.LoadGaps, if the path of an added leaf starts above ids that this node had never seen.
 	HasPathGap bool
-	// NeedsFingerprints is set if Options.DefersFingerprints has prevented ErrFingerprintsOmitted.
-	NeedsFingerprints bool
 	// HasSplitLeaf is set if a revision had several contents. The store raises an alarm.
 	HasSplitLeaf bool
 }
@@ -110,7 +109,7 @@ func (s *State) Edit(parent RevisionID, leaf Leaf, options Options) error {
 		return fmt.Errorf("%w: %q has no parent and is not of generation 1", ErrInvalidRevision, leaf.ID)
 	}
 	if parentLeaf == nil {
-		options.WasPruned = nil // merger.wasPruned skips the child of a leaf.
+		options.HasFingerprint = nil // merger.wasPruned skips the child of a leaf.
 	}
 	_, err = s.AddPath(leaf, revisions, options)
 	return err
@@ -149,18 +148,22 @@ func (s *State) pruneToLimit(options *Options) (pruned bool) {
 	return pruned
 }
 
-// reportPruned calls OnPrune for the ids of p below retainedGeneration.
+// reportPruned calls OnPrune for the ids of p below retainedGeneration, oldest first.
 func (o *Options) reportPruned(p path, retainedGeneration uint64) {
 	if o.OnPrune == nil || p.getRootGeneration() >= retainedGeneration {
 		return
 	}
+	fingerprints := make([]uint64, 0, 8)
 	if p.tip.generation < retainedGeneration {
-		o.OnPrune(p.tip.generation, p.tip.Fingerprint())
+		fingerprints = append(fingerprints, p.tip.Fingerprint())
 	}
 	for generation, encodedHash := range p.iterateAncestors() {
 		if generation < retainedGeneration {
-			o.OnPrune(generation, computeFingerprint(generation, encodedHash))
+			fingerprints = append(fingerprints, computeFingerprint(generation, encodedHash))
 		}
+	}
+	for index := range fingerprints {
+		o.OnPrune(p.getRootGeneration()+uint64(index), fingerprints[len(fingerprints)-1-index])
 	}
 }
 

@@ -67,12 +67,22 @@ func (d *decoder) readEncodedLeaf(leaf *EncodedLeaf) {
 // ParseState locates the sections of a narrow state, and reuses the capacity of leafBuffer.
 // It returns an error for any other state.
 func ParseState(leafBuffer []EncodedLeaf, encodedState []byte) (EncodedState, error) {
+	return parseState(leafBuffer, encodedState, maxNarrowLeaves)
+}
+
+// ParseWindow is ParseState for a narrow state or the window of a wide one.
+func ParseWindow(leafBuffer []EncodedLeaf, encodedState []byte) (EncodedState, error) {
+	return parseState(leafBuffer, encodedState, MaxWindowLeaves)
+}
+
+func parseState(leafBuffer []EncodedLeaf, encodedState []byte, maxLeafCount int) (EncodedState, error) {
 	d := newDecoder(encodedState)
 	versionVector := d.skipDots(maxNarrowVersionVectorEntries)
 	start := d.Data
+	d.readEncodedRouting()
 	d.skipChannels()
 	fields, leaves := d.getBytesSince(start), leafBuffer[:0]
-	for index := range d.readCount("leaf", maxNarrowLeaves, 1) {
+	for index := range d.readCount("leaf", maxLeafCount, 1) {
 		leaves = append(leaves, EncodedLeaf{})
 		d.readEncodedLeaf(&leaves[index])
 	}
@@ -102,7 +112,7 @@ func (l *EncodedLeaf) getPath() path { return path{l.ID, ancestorList{l.Ancestor
 // AppendEncodedTransfer is AppendTransfer for an encoded state.
 func AppendEncodedTransfer(dst, encodedState, encodedHaveSet []byte, options TransferOptions) ([]byte, error) {
 	if !options.mayLimit(len(encodedState)) {
-		if transfer, ok := appendNarrowTransfer(dst, encodedState, encodedHaveSet); ok {
+		if transfer, ok := appendNarrowTransfer(dst, encodedState, encodedHaveSet, options.OmitsRouting); ok {
 			return transfer, nil
 		}
 	}
@@ -120,7 +130,7 @@ func (o *TransferOptions) mayLimit(stateBytes int) bool {
 
 // appendNarrowTransfer returns false unless the state is narrow and has all its bodies, and the
 // have set is valid and not a sketch.
-func appendNarrowTransfer(dst, encodedState, encodedHaveSet []byte) ([]byte, bool) {
+func appendNarrowTransfer(dst, encodedState, encodedHaveSet []byte, omitsRouting bool) ([]byte, bool) {
 	var leafBuffer [4]EncodedLeaf
 	var versionVectorBuffer [32]Dot
 	var dotBuffer [2]Dot
@@ -138,9 +148,13 @@ func appendNarrowTransfer(dst, encodedState, encodedHaveSet []byte) ([]byte, boo
 			return nil, false
 		}
 		leaf.Ancestors, leaf.AncestorCount = ancestors.data, ancestors.count
+		leaf.OmitAbbreviatedAncestors()
 		if !needsBody {
 			leaf.Body = nil
 		}
+	}
+	if omitsRouting {
+		s.OmitRouting()
 	}
 	return s.AppendTransfer(dst), true
 }

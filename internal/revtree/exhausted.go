@@ -30,7 +30,7 @@ func (s *State) RestartBranch(parent RevisionID, leaf Leaf, options Options) (Re
 	for s.Contains(leaf.ID) {
 		leaf.ID.generation++
 	}
-	options.WasPruned = nil
+	options.HasFingerprint = nil
 	if _, err := s.AddPath(leaf, []RevisionID{leaf.ID}, options); err != nil {
 		return RevisionID{}, err
 	}

@@ -1,78 +1,176 @@
 package revtree
 
 import (
-	"encoding/binary"
 	"fmt"
-	"maps"
 	"slices"
 )
 
-// A receiver that misses the ids below a path asks for the sender's fingerprints, which then precede the transfer.
-// See journal/bug-26-evicted-fingerprint.md.
+// Ids outrank counters: a version vector discards a leaf only if the leaf is a known ancestor, or if its generation is in
+// a gap, where it may be an unknown one. See journal/ids-outrank-counters.md.
 
-// ErrFingerprintsOmitted reports a transfer that Options.RequiresFingerprints refuses. The receiver
-// requests the document again with AppendFingerprintHaveSet.
+// ErrFingerprintsOmitted reports a transfer that is merged only with the sender's fingerprints. The receiver
+// requests the document again with AppendFingerprintRequest.
 var ErrFingerprintsOmitted = fmt.Errorf("%w: the transfer omits the fingerprints of its pruned ids", ErrStaleHaveSet)
 
-// FingerprintBlocks has the little-endian fingerprints of each block of generations, by its first generation.
-type FingerprintBlocks map[uint64][]byte
+// FingerprintDemand selects the transfers that a merge refuses with ErrFingerprintsOmitted. Each value includes the lower ones.
+type FingerprintDemand uint8
 
-// AppendFingerprintHaveSet appends a have set that describes what encodedHaveSet describes, and also asks for fingerprints.
-func AppendFingerprintHaveSet(dst, encodedHaveSet []byte) []byte {
-	return append(append(dst, haveSetFingerprints), encodedHaveSet...)
+// The values of FingerprintDemand.
+const (
+	DemandNever        FingerprintDemand = iota
+	DemandForDisputes                    // a leaf would be kept although a version vector covers it
+	DemandForConflicts                   // a new gap may contain a local leaf that would be kept
+	DemandForGaps                        // there is a new gap, or a received leaf would be discarded in a gap
+	DemandAlways
+)
+
+// ToggleCovered converts between the fingerprint of an id and the value that is stored for a leaf which only a counter has discarded.
+// That value rejects the leaf if it returns under an unrelated dot, but it is no evidence against a node that has refuted the counter.
+func ToggleCovered(fingerprint uint64) uint64 { return fingerprint ^ 1<<63 }
+
+// isKeptUnshared applies to local branches.
+func (b *branch) isKeptUnshared() bool {
+	return b.outcome == outcomeUndecided || b.outcome == outcomeReissued
 }
 
-// RequestsFingerprints reports whether encodedHaveSet is a result of AppendFingerprintHaveSet.
-func RequestsFingerprints(encodedHaveSet []byte) bool {
-	return len(encodedHaveSet) > 0 && encodedHaveSet[0] == haveSetFingerprints
+func (m *merger) hasReissuedDot(b *branch) bool { return slices.ContainsFunc(b.Dots, m.isReissuedDot) }
+
+func (m *merger) wasPruned(b *branch) bool {
+	return m.hasFingerprint(b.ID.generation, b.ID.Fingerprint()) || m.wasCovered(b) && !m.hasReissuedDot(b)
 }
 
-// AppendFingerprintTransfer appends encodedTransfer with blocks, each of whose ids must have a descendant in that state.
-func AppendFingerprintTransfer(dst, encodedTransfer []byte, blocks FingerprintBlocks) []byte {
-	dst = binary.AppendUvarint(append(dst, transferFingerprints), uint64(len(blocks)))
-	for _, generation := range slices.Sorted(maps.Keys(blocks)) {
-		encoded := blocks[generation]
-		dst = append(binary.AppendUvarint(binary.AppendUvarint(dst, generation), uint64(len(encoded)/8)), encoded[:len(encoded)/8*8]...)
-	}
-	return append(dst, encodedTransfer...)
+// wasCovered reports whether this node has held the leaf b, and discarded it for a counter.
+func (m *merger) wasCovered(b *branch) bool {
+	return m.hasFingerprint(b.ID.generation, ToggleCovered(b.ID.Fingerprint()))
 }
 
-func (d *decoder) readFingerprintBlocks() FingerprintBlocks {
-	const maxCount = 1 << 20
-	blocks, remainingCount := FingerprintBlocks{}, maxCount
-	for range d.readCount("fingerprint block", maxCount, 2) {
-		generation, count := d.ReadUvarint(), d.readCount("fingerprint", remainingCount, 8)
-		blocks[generation], remainingCount = d.ReadBytes(8*uint64(count)), remainingCount-count
-	}
-	return blocks
-}
-
-// Visit calls visit with the first generation of each block and each of its fingerprints, in a defined order.
-func (f FingerprintBlocks) Visit(visit func(generation, fingerprint uint64)) {
-	for _, generation := range slices.Sorted(maps.Keys(f)) {
-		for encoded := range slices.Chunk(f[generation], 8) {
-			visit(generation, binary.LittleEndian.Uint64(encoded))
-		}
-	}
-}
-
-// markPrunedBySender discards the local leaves that the sender has pruned. The descendant is among the incoming leaves.
+// markPrunedBySender discards the local leaves that the sender has pruned. The descendant is among the sender's leaves.
 func (m *merger) markPrunedBySender() {
-	if len(m.senderFingerprints) == 0 || len(m.incoming) == 0 {
+	if m.senderFingerprints == nil {
 		return
 	}
-	candidates := make(map[uint64]*branch)
-	for _, b := range m.state.branches {
-		if b.ID.generation < m.incoming[0].ID.generation {
-			candidates[b.ID.Fingerprint()] = b
+	maxGeneration := m.state.maxGeneration
+	if len(m.incoming) > 0 {
+		maxGeneration = max(maxGeneration, m.incoming[0].ID.generation)
+	}
+	for _, b := range m.listUnsharedCandidates() {
+		// A sender may hold a leaf that it has pruned, if that replaced a false conflict.
+		if b.ID.generation >= maxGeneration || m.findIncoming(b.ID) != nil {
+			continue
+		}
+		if fingerprint := b.ID.Fingerprint(); m.senderFingerprints.members[fingerprint] {
+			m.setLocalOutcome(b, outcomeSuperseded)
+		} else if m.senderFingerprints.members[ToggleCovered(fingerprint)] && !m.hasReissuedDot(b) {
+			m.setLocalOutcome(b, outcomeCovered)
 		}
 	}
-	m.senderFingerprints.Visit(func(_, fingerprint uint64) {
-		// A sender may hold a leaf that it has pruned, if that returned while it kept no fingerprints.
-		if b := candidates[fingerprint]; b != nil && m.findIncoming(b.ID) == nil && (m.difference == nil || slices.Contains(m.difference.unsharedBranches, b)) {
-			m.setLocalOutcome(b, outcomeSuperseded)
+}
+
+// refuteCounters keeps each covered leaf that the ids show to have no descendant. It also sets m.gaps and m.minDemand.
+func (m *merger) refuteCounters() {
+	m.minDemand = DemandAlways
+	if m.options.LoadGaps == nil {
+		return
+	}
+	m.refuteLocalCounters()
+	unknownRoots := m.listUnknownRoots()
+	if len(unknownRoots) > 0 || m.senderFingerprints != nil {
+		m.gaps = new(m.computeMergedGaps(unknownRoots))
+	}
+	m.refuteSenderCounters(len(unknownRoots) > 0)
+	var maxRootGeneration uint64
+	for _, b := range unknownRoots {
+		maxRootGeneration = max(maxRootGeneration, b.getPath().getRootGeneration())
+	}
+	if m.result.HasPathGap = maxRootGeneration > 0; !m.result.HasPathGap {
+		return
+	}
+	m.minDemand = min(m.minDemand, DemandForGaps)
+	if m.options.FingerprintDemand == DemandForConflicts && slices.ContainsFunc(m.listUnsharedCandidates(), func(b *branch) bool {
+		return b.isKeptUnshared() && b.ID.generation < maxRootGeneration
+	}) {
+		m.minDemand = min(m.minDemand, DemandForConflicts)
+	}
+}
+
+// refuteLocalCounters decides on the incoming leaves that this node's version vector covers.
+func (m *merger) refuteLocalCounters() {
+	for index := range m.incoming {
+		switch b := &m.incoming[index]; {
+		case b.outcome == outcomeReissued && m.wasPruned(b):
+			b.outcome = outcomeCovered // The paths of a losing tombstone have misled a guard.
+		case b.outcome != outcomeCovered || m.isKnown(b.ID):
+		case b.ID.generation > m.options.LoadGaps().MaxGeneration():
+			b.outcome = outcomeReissued
+		case m.wasCovered(b):
+		case m.senderFingerprints == nil:
+			m.minDemand = min(m.minDemand, DemandForGaps)
+		case slices.Contains(m.senderFingerprints.unacknowledged, b.ID.Fingerprint()):
+			m.keepUnacknowledged(b)
 		}
-	})
+	}
+}
+
+func (m *merger) keepUnacknowledged(b *branch) {
+	b.outcome = outcomeReissued
+	m.result.UnacknowledgedLeaves++
+}
+
+// refuteSenderCounters decides on the local leaves that the sender's version vector covers.
+func (m *merger) refuteSenderCounters(hasNewGap bool) {
+	for _, b := range m.decided {
+		if b.outcome != outcomeCovered && b.outcome != outcomeReissued {
+			continue
+		}
+		if m.gaps == nil {
+			m.gaps = new(*m.options.LoadGaps())
+		}
+		switch reply := m.senderFingerprints; {
+		case b.outcome == outcomeReissued:
+		case m.hasFingerprint(b.ID.generation, b.ID.Fingerprint()):
+			b.outcome = outcomeSuperseded
+		case b.ID.generation > m.gaps.MaxGeneration():
+			b.outcome = outcomeReissued
+		case reply != nil && reply.members[ToggleCovered(b.ID.Fingerprint())]: // The leaf has reached the sender.
+		case m.options.IsUnacknowledged != nil && m.options.IsUnacknowledged(&b.Leaf):
+			m.keepUnacknowledged(b)
+		case hasNewGap:
+			m.minDemand = min(m.minDemand, DemandForGaps)
+		}
+		if b.outcome == outcomeReissued {
+			m.minDemand = DemandForDisputes
+		}
+	}
+}
+
+// storeSenderFingerprints precedes applyChanges.
+func (m *merger) storeSenderFingerprints() {
+	if m.gaps != nil {
+		*m.options.LoadGaps() = *m.gaps
+	}
+	if m.senderFingerprints == nil || m.options.OnPrune == nil {
+		return
+	}
+	m.senderFingerprints.blocks.Visit(m.options.OnPrune)
+	for index := range m.incoming {
+		// The request has counted these ids as known.
+		if b := &m.incoming[index]; !b.isAdded() && m.senderFingerprints.gaps != nil {
+			m.options.reportPruned(b.getPath(), b.ID.generation)
+		}
+	}
+}
+
+// HasFingerprints reports whether t answers a request for fingerprints.
+func (t *Transfer) HasFingerprints() bool { return t.fingerprints != nil }
+
+// HasAllFingerprints reports whether t has every fingerprint of its sender, so that a node other than its requester may merge it.
+func (t *Transfer) HasAllFingerprints() bool { return t.fingerprints != nil && t.fingerprints.isWhole }
+
+// ClearUnacknowledged withdraws the sender's claim that no server has its leaves, for a transfer that is merged long after it was sent.
+func (t *Transfer) ClearUnacknowledged() {
+	if t.fingerprints != nil {
+		t.fingerprints.unacknowledged = nil
+	}
 }
 
 // listUnsharedCandidates returns the local leaves that the sender may lack.
@@ -83,82 +181,7 @@ func (m *merger) listUnsharedCandidates() []*branch {
 	return m.state.branches
 }
 
-// checkFingerprints sets Result.HasPathGap, and returns ErrFingerprintsOmitted if the sender may have fingerprints that this node needs.
-func (m *merger) checkFingerprints() error {
-	if m.options.WasPruned == nil {
-		return nil
-	}
-	m.result.HasPathGap = (m.options.RequiresFingerprints || m.options.DetectsPathGap) && m.hasPathGap()
-	if !m.options.RequiresFingerprints {
-		return nil
-	}
-	hasNewOffer := !m.options.ToleratesGaps && m.mayHaveNewOffer()
-	m.result.NeedsFingerprints = m.senderFingerprints == nil && (m.result.HasPathGap || hasNewOffer)
-	if m.result.NeedsFingerprints && !m.options.DefersFingerprints {
-		return ErrFingerprintsOmitted
-	}
-	return nil
-}
-
-// mayHaveNewOffer reports whether the sender has an offer, and an auxiliary entry that this node lacks.
-// Concurrent offers have the same count, and the receiver cannot derive the names of their other entries.
-func (m *merger) mayHaveNewOffer() bool {
-	return m.versionVector.getReservedNumber(entryFingerprintOffer) > 0 && slices.ContainsFunc(m.versionVector, func(entry Dot) bool {
-		return entry.Writer>>32 == auxiliaryWriterPrefix && !m.state.versionVector.Covers(entry)
-	})
-}
-
-// entryFingerprintOffer counts the calls of OfferFingerprints. Followed by the winner's id and the checksum of the fingerprints at one, it is 1.
-const entryFingerprintOffer = auxiliaryPrefix + "fingerprints/"
-
-// OfferFingerprints changes s so that a server with the version vector remote requests the fingerprints when it merges s.
-// It does so once for each winner and set of fingerprints, and reports whether it has.
-func (s *State) OfferFingerprints(remote VersionVector, blocks FingerprintBlocks) bool {
-	checksum, isCounted := uint64(0), map[uint64]bool{}
-	blocks.Visit(func(_, fingerprint uint64) {
-		if !isCounted[fingerprint] {
-			checksum, isCounted[fingerprint] = checksum+fingerprint, true
-		}
-	})
-	name := fmt.Sprintf("%s%s/%d", entryFingerprintOffer, s.Winner().ID.String(), checksum)
-	if s.versionVector.getReservedNumber(name) > 0 {
-		return false
-	}
-	s.raiseReservedNumber(name, 1)
-	s.raiseReservedNumber(entryFingerprintOffer, remote.getReservedNumber(entryFingerprintOffer)+1)
-	return true
-}
-
-// hasPrunedLeafOf reports whether the fingerprints of t include the winner of s.
-func (t *Transfer) hasPrunedLeafOf(s *State) (found bool) {
-	if winner := s.Winner(); winner != nil && len(t.fingerprints) > 0 {
-		expected := winner.ID.Fingerprint()
-		t.fingerprints.Visit(func(_, fingerprint uint64) { found = found || fingerprint == expected })
-	}
-	return found
-}
-
-// hasPathGap reports whether the path of an added leaf starts above ids that this node has never seen.
-// Unless revs_limit is 1, a leaf without a path is usually an imported one, whose sender has not seen them either.
-func (m *merger) hasPathGap() bool {
-	for index := range m.incoming {
-		b := &m.incoming[index]
-		if !b.isAdded() || b.ancestors.count == 0 && m.options.getMaxAncestors() > 0 || b.getPath().getRootGeneration() == 1 {
-			continue
-		}
-		root := b.getPath().getRoot()
-		mayBePruned := func(local *branch) bool {
-			return local.outcome == outcomeUndecided && local.ID.generation < root.generation
-		}
-		if m.options.ToleratesGaps && !slices.ContainsFunc(m.listUnsharedCandidates(), mayBePruned) {
-			continue
-		}
-		isParent := func(local *branch) bool { return local.isRemoved() && local.ID.generation+1 == root.generation }
-		// A losing tombstone starts on the path of another leaf, which is checked instead.
-		isFork := b.Deleted && index > 0 && m.incoming[0].getPath().hasAncestor(root)
-		if !isFork && !m.state.Contains(root) && !slices.ContainsFunc(m.decided, isParent) && !m.options.WasPruned(root) {
-			return true
-		}
-	}
-	return false
+// WasPruned reports whether OnPrune has received id, as an ancestor or as a leaf that a counter has discarded.
+func (o *Options) WasPruned(id RevisionID) bool {
+	return o.HasFingerprint != nil && (o.HasFingerprint(id.generation, id.Fingerprint()) || o.HasFingerprint(id.generation, ToggleCovered(id.Fingerprint())))
 }

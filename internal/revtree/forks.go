@@ -27,7 +27,7 @@ func (p path) findForkGeneration(other path) uint64 {
 			length := getEncodedHashLength(remaining[0])
 			otherHash, remaining = remaining[:length], remaining[length:]
 		}
-		if otherGeneration == generation && string(otherHash) == string(encodedHash) {
+		if otherGeneration == generation && isSameHash(generation, otherHash, encodedHash) {
 			return generation
 		}
 	}
@@ -72,7 +72,9 @@ func (s *State) pruneToFork(b *branch, options *Options) (isPruned bool) {
 	}
 	forkGeneration := p.findForkGeneration(trunk)
 	if forkGeneration == 0 {
-		forkGeneration = p.findPrunedForkGeneration(trunk.getRootGeneration(), options.WasPruned)
+		forkGeneration = p.findPrunedForkGeneration(trunk.getRootGeneration(), func(id RevisionID) bool {
+			return options.HasFingerprint != nil && options.HasFingerprint(id.generation, id.Fingerprint())
+		})
 	}
 	if forkGeneration <= p.getRootGeneration() {
 		return false
@@ -157,7 +159,7 @@ func (s *State) CompletePath(id RevisionID, revsLimit int) []RevisionID {
 	ids := s.Path(id)
 	for len(ids) > 0 && len(ids) < revsLimit {
 		older, found := s.findContinuation(path{tip: ids[len(ids)-1]})
-		if !found {
+		if !found || older.ancestors.takeWhole().count == 0 {
 			break
 		}
 		older.ancestors = older.ancestors.takeNewest(revsLimit - len(ids))

@@ -11,7 +11,7 @@ import (
 func withFingerprints(options Options) Options {
 	pruned := make(map[uint64]bool)
 	options.OnPrune = func(_, fingerprint uint64) { pruned[fingerprint] = true }
-	options.WasPruned = func(id RevisionID) bool { return pruned[id.Fingerprint()] }
+	options.HasFingerprint = func(_, fingerprint uint64) bool { return pruned[fingerprint] }
 	return options
 }
 
@@ -25,7 +25,7 @@ func (f *fleet) enableFingerprints() {
 			}
 			return optionsByState[r.state]
 		}
-		r.options.WasPruned = func(id RevisionID) bool { return getOptions().WasPruned(id) }
+		r.options.HasFingerprint = func(generation, fingerprint uint64) bool { return getOptions().HasFingerprint(generation, fingerprint) }
 		r.options.OnPrune = func(generation, fingerprint uint64) { getOptions().OnPrune(generation, fingerprint) }
 	}
 }
@@ -230,10 +230,10 @@ func TestResolutionOfAWideStateShortensEachTombstoneOnce(t *testing.T) {
 	for index := range siblingCount {
 		addTestPath(t, s, newTestPath(fmt.Sprint("sibling", index), 201, 200, 102), options)
 	}
-	lookupCount, wasPruned := 0, options.WasPruned
-	options.WasPruned = func(id RevisionID) bool {
+	lookupCount, hasFingerprint := 0, options.HasFingerprint
+	options.HasFingerprint = func(generation, fingerprint uint64) bool {
 		lookupCount++
-		return wasPruned(id)
+		return hasFingerprint(generation, fingerprint)
 	}
 	for index := range siblingCount {
 		if path := s.Path(deleteLeaf(t, s, newTestID(201, fmt.Sprint("sibling", index)), options)); len(path) != 3 {
@@ -241,7 +241,7 @@ func TestResolutionOfAWideStateShortensEachTombstoneOnce(t *testing.T) {
 		}
 	}
 	if lookupCount > siblingCount*maxLookupsPerSibling {
-		t.Errorf("%d calls of WasPruned, expected at most %d", lookupCount, siblingCount*maxLookupsPerSibling)
+		t.Errorf("%d calls of HasFingerprint, expected at most %d", lookupCount, siblingCount*maxLookupsPerSibling)
 	}
 	checkValid(t, s)
 }

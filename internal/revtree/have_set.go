@@ -10,12 +10,13 @@ import (
 //	haveSetLeaves: version vector, leaf count, leaf ids in descending order
 //	haveSetSketch: element sum, sketch
 //	haveSetStaged: version vector, then another have set that is not haveSetStaged
-//	haveSetFingerprints: a have set of another kind; only at the start
+//	haveSetFingerprints, haveSetFingerprintRequest: see fingerprint_exchange.go; only at the start
 const (
 	haveSetLeaves = 1 + iota
 	haveSetSketch
 	haveSetStaged
 	haveSetFingerprints
+	haveSetFingerprintRequest
 )
 
 // haveSet is a decoded have set.
@@ -58,8 +59,12 @@ func AppendStagedHaveSet(dst, encodedHaveSet []byte, staged VersionVector) []byt
 
 // AppendPathHaveSet appends a have set that requests every whole path, and none of the bodies that the version vector of s covers.
 func AppendPathHaveSet(dst []byte, s *State) []byte {
-	withoutLeaves := binary.AppendUvarint(AppendVersionVector([]byte{haveSetLeaves}, s.versionVector), 0)
-	return AppendStagedHaveSet(dst, withoutLeaves, s.versionVector)
+	return AppendStagedHaveSet(dst, AppendVersionVectorHaveSet(nil, s.versionVector), s.versionVector)
+}
+
+// AppendVersionVectorHaveSet appends a have set without leaves.
+func AppendVersionVectorHaveSet(dst []byte, versionVector VersionVector) []byte {
+	return binary.AppendUvarint(AppendVersionVector(append(dst, haveSetLeaves), versionVector), 0)
 }
 
 // HasShortPath reports whether a leaf has fewer ancestors than its generation and revsLimit allow.
@@ -102,11 +107,9 @@ func IsSuperseded(documentID string, transfer, encodedHaveSet []byte) bool {
 // decodeHaveSet appends to the two empty buffers, so a small have set needs no allocation.
 func decodeHaveSet(data []byte, versionVectorBuffer VersionVector, leafIDBuffer []RevisionID) (haveSet, error) {
 	var decoded haveSet
-	if RequestsFingerprints(data) {
-		data = data[1:]
-	}
 	d := newDecoder(data)
-	if len(data) > 0 && data[0] == haveSetStaged {
+	d.readFingerprintRequest()
+	if len(d.Data) > 0 && d.Data[0] == haveSetStaged {
 		d.ReadUint8()
 		decoded.staged = d.readDots(nil)
 	}

@@ -79,8 +79,10 @@ func (m *merger) extendLocalPath(local *branch, source path, maxAncestors int) {
 		source.getRootGeneration() >= p.getRootGeneration() || source.tip.generation < p.getRootGeneration() {
 		return
 	}
-	if root := p.getRoot(); (root == source.tip || source.hasAncestor(root)) && !m.state.endsAtFork(local, source.getRootGeneration(), maxAncestors) {
-		m.state.setAncestors(local, p.joinAncestors(source, maxAncestors))
+	if root := p.getRoot(); (isSameRevision(root, source.tip) || source.hasAncestor(root)) && !m.state.endsAtFork(local, source.getRootGeneration(), maxAncestors) {
+		joined := path{local.ID, p.joinAncestors(source, maxAncestors)}
+		m.noteExtendedPath(root, joined.getRoot())
+		m.state.setAncestors(local, joined.ancestors)
 		m.joinableBytes -= len(local.ancestors.data) - len(p.ancestors.data)
 		m.result.PathsExtended = true
 		m.noteChangedPath(local)
@@ -127,7 +129,10 @@ func (m *merger) reportRemovedPaths() {
 			continue
 		}
 		retainedGeneration := local.ID.generation + 1
-		if local.successor != nil && local.successor.isAdded() {
+		if local.outcome == outcomeCovered {
+			m.options.OnPrune(local.ID.generation, ToggleCovered(local.ID.Fingerprint()))
+			retainedGeneration--
+		} else if local.successor != nil && local.successor.isAdded() {
 			retainedGeneration = local.successor.getPath().getRootGeneration()
 		}
 		m.options.reportPruned(local.getPath(), retainedGeneration)

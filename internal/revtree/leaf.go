@@ -1,6 +1,6 @@
 package revtree
 
-// Digest identifies a state's leaves, dots, version vector and channel history, but not
+// Digest identifies a state's leaves, dots, version vector, channel history and routing state, but not
 // its paths. It is 0 only for the empty state.
 type Digest uint64
 

@@ -15,7 +15,7 @@ type hotDocument struct {
 	depot     State
 	trunk     RevisionID
 	conflicts []RevisionID
-	// fingerprints supplies the depot's OnPrune and WasPruned.
+	// fingerprints supplies the depot's OnPrune and HasFingerprint.
 	fingerprints Options
 
 	// stockPeer merges paths only, and syncs once a day.
@@ -25,7 +25,7 @@ type hotDocument struct {
 }
 
 func (d *hotDocument) generateOptions() Options {
-	return Options{Writer: WriterID(d.random.Uint64()), RevsLimit: 100, OnPrune: d.fingerprints.OnPrune, WasPruned: d.fingerprints.WasPruned}
+	return Options{Writer: WriterID(d.random.Uint64()), RevsLimit: 100, OnPrune: d.fingerprints.OnPrune, HasFingerprint: d.fingerprints.HasFingerprint}
 }
 
 // editOffline makes a geometric number of edits, 3 on average, as one new writer.

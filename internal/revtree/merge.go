@@ -35,8 +35,9 @@ func (s *State) MergeTransfer(transfer *Transfer, options Options) (Result, erro
 	}
 	m := merger{state: s, options: options, versionVector: transfer.versionVector, channelHistory: transfer.channelHistory}
 	m.incoming, m.isListing = slices.Clone(transfer.branches), transfer.kind == transferListing
-	if options.RequiresFingerprints {
-		m.senderFingerprints = transfer.fingerprints
+	m.senderFingerprints = transfer.fingerprints
+	for index := 0; !options.KeepsAbbreviations && index < len(m.incoming); index++ {
+		m.incoming[index].ancestors = m.incoming[index].ancestors.takeWhole()
 	}
 	if transfer.answersSketch() {
 		var err error
@@ -64,8 +65,11 @@ type merger struct {
 	isWrite        bool            // incoming is one revision without dots
 	isListing      bool            // incoming has no paths, and is admitted but never applied
 
-	// senderFingerprints is nil unless Options.RequiresFingerprints is set and the transfer has them.
-	senderFingerprints FingerprintBlocks
+	// senderFingerprints is nil unless the transfer has them. Without them, minDemand and any higher demand refuse it.
+	senderFingerprints *fingerprintReply
+	minDemand          FingerprintDemand
+	// gaps, unless nil, replaces those of Options.LoadGaps.
+	gaps *Gaps
 
 	verifier   counterVerifier
 	decided    []*branch // the local branches whose outcome is not outcomeUndecided
@@ -90,12 +94,10 @@ func (m *merger) run() (Result, error) {
 	if m.isListing {
 		return Result{}, ErrPathsOmitted
 	}
-	if err := m.checkFingerprints(); err != nil {
-		return Result{}, err
+	if !m.isWrite && m.senderFingerprints == nil && m.options.FingerprintDemand >= m.minDemand {
+		return Result{}, ErrFingerprintsOmitted
 	}
-	if m.options.OnPrune != nil {
-		m.senderFingerprints.Visit(m.options.OnPrune)
-	}
+	m.storeSenderFingerprints()
 	previousSum := s.elementSum
 	m.applyChanges()
 	s.channelHistory = UnionChannels(s.channelHistory, newChannels)
@@ -123,6 +125,7 @@ func (m *merger) decideOutcomes() {
 	m.decideIncoming()
 	m.decideLocal()
 	m.reissueCovered()
+	m.refuteCounters()
 }
 
 func (m *merger) clearOutcomes() {
@@ -140,6 +143,12 @@ func (m *merger) setLocalOutcome(b *branch, decision outcome) {
 }
 
 func (m *merger) findIncoming(id RevisionID) *branch {
+	if id.isAbbreviated() {
+		if index := slices.IndexFunc(m.incoming, func(b branch) bool { return isSameRevision(b.ID, id) }); index >= 0 {
+			return &m.incoming[index]
+		}
+		return nil
+	}
 	low, high := 0, len(m.incoming)
 	for low < high {
 		middle := (low + high) / 2
@@ -271,17 +280,6 @@ func (m *merger) decideIncoming() {
 	}
 }
 
-// wasPruned skips the lookup for a child of a local leaf: that replaces a leaf and adds no conflict.
-func (m *merger) wasPruned(b *branch) bool {
-	if m.options.WasPruned == nil {
-		return false
-	}
-	if b.ancestors.count > 0 && m.state.findBranch(b.getPath().getParent()) != nil {
-		return false
-	}
-	return m.options.WasPruned(b.ID)
-}
-
 // decideLocal drops the local leaves that the sender has seen and does not hold.
 func (m *merger) decideLocal() {
 	if m.isWrite {
@@ -311,6 +309,7 @@ func (m *merger) applyChanges() {
 	}
 	if s.index != nil {
 		s.index.changeNumber++
+		m.inheritLineages()
 	}
 	m.joinPaths()
 	s.raiseVersionVector(m.versionVector)

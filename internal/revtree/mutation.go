@@ -58,7 +58,7 @@ func (s *State) addBranch(b *branch) {
 	b.key, b.outcome = computeLeafKey(b.ID, b.Dots), outcomeUndecided
 	if s.index != nil {
 		s.index.recordUndo(undoRecord{elementSum: s.elementSum, leaf: b.ID})
-		b.changeNumber = s.index.changeNumber
+		b.changeNumber, b.isUnflushed = s.index.changeNumber, true
 		s.index.addBranch(b)
 	}
 	heap.Push(&s.branches, b)
@@ -68,6 +68,7 @@ func (s *State) addBranch(b *branch) {
 	s.maxGeneration = max(s.maxGeneration, b.ID.generation)
 	if !b.Deleted {
 		s.liveLeafCount++
+		s.liveLeafSum += b.ID.Fingerprint()
 	}
 	if b.ID.IsOpaque() {
 		s.opaqueLeafCount++
@@ -89,6 +90,7 @@ func (s *State) removeBranch(b *branch) {
 	s.generationSum -= capGeneration(b.ID)
 	if !b.Deleted {
 		s.liveLeafCount--
+		s.liveLeafSum -= b.ID.Fingerprint()
 	}
 	if b.ID.IsOpaque() {
 		s.opaqueLeafCount--

@@ -12,7 +12,7 @@ import (
 // A wide state is stored as a head, one part per leaf, one per body and one per
 // version vector entry, so that a change writes only the parts that it affects. The part of a leaf or
 // version vector entry ends with its change number, and the head with the sum of the version vector's keys,
-// except in releases up to 0.2.0.
+// except in releases up to 0.2.0. Since 0.5.0, LiveLeafHash follows that sum, and a lineage may follow a leaf's change number.
 
 // PartWriter receives the parts of a wide state. Arguments are valid only during the call.
 type PartWriter interface {
@@ -57,14 +57,17 @@ func (s *State) FlushParts(dst []byte, writer PartWriter) []byte {
 		}
 		encoded = appendLeafPayload(appendLeafHeader(encoded[:0], &b.Leaf, 0), b.ancestors, nil)
 		encoded = binary.AppendUvarint(encoded, b.changeNumber)
+		if b.lineage != 0 {
+			encoded = binary.LittleEndian.AppendUint64(encoded, b.lineage)
+		}
 		writer.SetLeaf(id, encoded)
 		if b.Body != nil {
 			writer.SetBody(id, b.Body)
 		}
-		b.Body, b.ancestors.data = nil, bytes.Clone(b.ancestors.data)
+		b.Body, b.ancestors.data, b.isUnflushed = nil, bytes.Clone(b.ancestors.data), false
 	}
 	w.markAllStored()
-	return binary.LittleEndian.AppendUint64(appendChannels(dst, s.channelHistory), w.versionVectorSum)
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(s.appendFields(dst), w.versionVectorSum), s.LiveLeafHash())
 }
 
 func (w *wideIndex) estimatePartBytes(leafIDs []RevisionID) (byteCount int) {
@@ -97,7 +100,9 @@ func (a *Assembler) AddLeaf(encoded []byte) error {
 	var b branch
 	d := newDecoder(bytes.Clone(encoded))
 	d.readBranch(&b, standaloneLeafFlags, nil)
-	b.changeNumber = d.readChangeNumber()
+	if b.changeNumber = d.readChangeNumber(); len(d.Data) > 0 {
+		b.lineage = d.ReadUint64()
+	}
 	err := d.checkEnd()
 	if err == nil {
 		a.branches = append(a.branches, b)
@@ -126,11 +131,11 @@ func (d *decoder) readChangeNumber() uint64 {
 // BuildState returns the wide state with this head, without bodies. The caller
 // compares its digest with the stored one to detect a missing or extra part.
 func (a *Assembler) BuildState(head []byte) (*State, error) {
-	channelHistory, _, err := decodeHead(head)
+	decoded, err := decodeHead(head)
 	if err != nil {
 		return nil, fmt.Errorf("head of a wide state: %w", err)
 	}
-	return a.buildState(channelHistory), nil
+	return a.buildState(decoded), nil
 }
 
 // BuildWinnerState returns a state that omits its losing tombstones, from the version vector and the only
@@ -139,13 +144,13 @@ func (a *Assembler) BuildState(head []byte) (*State, error) {
 //
 // The state supports reads of its winner and version vector, an Edit of the winner that keeps it live, and FlushParts.
 func (a *Assembler) BuildWinnerState(head []byte, digest Digest, leafCount int) *State {
-	channelHistory, versionVectorSum, err := decodeHead(head)
+	decoded, err := decodeHead(head)
 	// The digest 1 has two element sums.
 	if err != nil || len(a.branches) != 1 || a.branches[0].Deleted || digest <= 1 {
 		return nil
 	}
-	s := a.buildState(channelHistory)
-	if s.index.versionVectorSum != versionVectorSum {
+	s := a.buildState(decoded)
+	if s.index.versionVectorSum != decoded.versionVectorSum {
 		return nil
 	}
 	s.elementSum += uint64(digest - s.Digest())
@@ -156,22 +161,35 @@ func (a *Assembler) BuildWinnerState(head []byte, digest Digest, leafCount int) 
 // OmitsTombstones reports whether s came from BuildWinnerState, and lacks a leaf.
 func (s *State) OmitsTombstones() bool { return s.omittedLeafCount > 0 }
 
-func decodeHead(head []byte) (channelHistory []string, versionVectorSum uint64, err error) {
-	d := newDecoder(head)
-	channelHistory = d.readChannels(MergeLimitFactor * MaxChannelHistory)
-	if len(d.Data) > 0 {
-		versionVectorSum = d.ReadUint64()
-	}
-	return channelHistory, versionVectorSum, d.checkEnd()
+// wideHead is the decoded head of a wide state.
+type wideHead struct {
+	carriedRouting
+	channelHistory   []string
+	versionVectorSum uint64
+	liveLeafHash     uint64
 }
 
-func (a *Assembler) buildState(channelHistory []string) *State {
+func decodeHead(encoded []byte) (head wideHead, err error) {
+	d := newDecoder(encoded)
+	head.carriedRouting, head.channelHistory = d.readFields()
+	if len(d.Data) > 0 {
+		head.versionVectorSum = d.ReadUint64()
+	}
+	if len(d.Data) > 0 {
+		head.liveLeafHash = d.ReadUint64()
+		d.Data = nil // See SplitHead.
+	}
+	return head, d.checkEnd()
+}
+
+func (a *Assembler) buildState(head wideHead) *State {
 	slices.SortFunc(a.entries, func(left, right storedEntry) int { return cmp.Compare(left.Writer, right.Writer) })
 	versionVector := make(VersionVector, len(a.entries))
 	for index, entry := range a.entries {
 		versionVector[index] = entry.Dot
 	}
-	s := newState(a.branches, versionVector, channelHistory)
+	s := newState(a.branches, versionVector, head.channelHistory)
+	s.carriedRouting = head.carriedRouting
 	if s.index == nil {
 		s.index = newWideIndex(s)
 	}

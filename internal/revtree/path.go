@@ -1,7 +1,6 @@
 package revtree
 
 import (
-	"bytes"
 	"fmt"
 	"iter"
 	"slices"
@@ -100,7 +99,7 @@ func (p path) hasAncestor(id RevisionID) bool {
 		return false
 	}
 	var buffer [1 + MaxHashLength]byte
-	return bytes.Equal(p.getEncodedAncestor(id.generation), id.appendEncodedHash(buffer[:0]))
+	return isSameHash(id.generation, p.getEncodedAncestor(id.generation), id.appendEncodedHash(buffer[:0]))
 }
 
 // iterateAncestors yields each ancestor's generation and encoded hash, parent first.
@@ -119,6 +118,7 @@ func (p path) iterateAncestors() iter.Seq2[uint64, []byte] {
 }
 
 func (p path) appendAncestorIDs(ids []RevisionID) []RevisionID {
+	p.ancestors = p.ancestors.takeWhole()
 	for generation, encodedHash := range p.iterateAncestors() {
 		ids = append(ids, newDecodedRevisionID(generation, encodedHash))
 	}

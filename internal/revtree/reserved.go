@@ -23,6 +23,13 @@ const (
 	// recognizable without the name. Like the prefix of the other names, it is not valid UTF-8, and so starts no channel.
 	auxiliaryPrefix       = "\xfe"
 	auxiliaryWriterPrefix = 0x72616e6b
+
+	// Release 0.4.0 has an entry for each of these names, for each channel, and for each channel after entryFormerPrefix.
+	entryNoChannel      = "\xffnone"
+	entryForced         = "\xffforced"
+	entryDeleteConflict = "\xffdelete"
+	entryHubMove        = "\xffhub"
+	entryFormerPrefix   = "\xffformer/"
 )
 
 // findReservedEntry returns the entry for name, whose Counter may be 0. It skips a writer id whose
@@ -46,7 +53,7 @@ func formatLowName(name string, high uint64) string {
 	return auxiliaryPrefix + "low/" + strconv.FormatUint(high, 10) + "/" + name
 }
 
-func (s VersionVector) getReservedNumber(name string) uint64 {
+func (s VersionVector) GetReservedNumber(name string) uint64 {
 	number := s.findReservedEntry(name).Counter
 	if number < maxReservedCounter {
 		return number
@@ -55,11 +62,21 @@ func (s VersionVector) getReservedNumber(name string) uint64 {
 	return max(number, high<<reservedCounterBits|s.findReservedEntry(formatLowName(name, high)).Counter)
 }
 
-func (s *State) raiseReservedNumber(name string, number uint64) {
+// HasWideReservedNumber is false if every reserved number of s fits its own entry.
+func (s VersionVector) HasWideReservedNumber() bool {
+	return slices.ContainsFunc(s, func(entry Dot) bool { return entry.Counter == maxReservedCounter })
+}
+
+// SharesWriter reports whether s, of a document with channelHistory, has an entry that is not reserved and whose writer other has too.
+func (s VersionVector) SharesWriter(other VersionVector, channelHistory []string) bool {
+	return slices.ContainsFunc(s.listWriterEntries(channelHistory), func(entry Dot) bool { return other.Counter(entry.Writer) > 0 })
+}
+
+func (s *State) RaiseReservedNumber(name string, number uint64) {
 	raiseEntry := func(name string, counter uint64) {
 		s.raiseVersionVector(VersionVector{{s.versionVector.findReservedEntry(name).Writer, counter}})
 	}
-	if number = min(number, MaxAssignmentNumber); number > maxReservedCounter && number > s.versionVector.getReservedNumber(name) {
+	if number = min(number, MaxAssignmentNumber); number > maxReservedCounter && number > s.versionVector.GetReservedNumber(name) {
 		high := number >> reservedCounterBits
 		raiseEntry(formatHighName(name), high)
 		raiseEntry(formatLowName(name, high), number&maxReservedCounter)

@@ -154,6 +154,9 @@ func (id RevisionID) Fingerprint() uint64 {
 }
 
 func computeFingerprint(generation uint64, encodedHash []byte) uint64 {
+	if isAbbreviation(encodedHash) && len(encodedHash) == len(abbreviationPrefix)+AbbreviationBytes {
+		return binary.LittleEndian.Uint64(encodedHash[len(abbreviationPrefix):])
+	}
 	return xxh3.HashSeed(encodedHash, generation)
 }
 

@@ -86,6 +86,7 @@ func TestSalvageOfAllPartsKeepsTheVersionVector(t *testing.T) {
 	f.requireMergedLeaves(f.salvageState(tablet), f.hub, descendant, expected)
 }
 
+// The salvage loses a live leaf, whose last copy either leaf of the hub could be.
 func TestSalvagedLeafSupersedesAnAncestorThatItHasPruned(t *testing.T) {
 	knownbug.ExpectFailure(t, 6, "the merge has 3 leaves")
 	f := newSalvageFixture(t)
@@ -96,16 +97,21 @@ func TestSalvagedLeafSupersedesAnAncestorThatItHasPruned(t *testing.T) {
 
 // A rebuild joins the readable parts with an earlier state of the document.
 func TestSalvageDiscardsALeafWhoseDescendantHasPrunedIt(t *testing.T) {
-	knownbug.ExpectFailure(t, 6, "the salvaged state has 2 leaves")
 	var state State
 	var assembler Assembler
+	pruned := map[uint64]bool{}
+	options := Options{Writer: 1, RevsLimit: 1, OnPrune: func(_, fingerprint uint64) { pruned[fingerprint] = true }}
 	for _, generation := range []uint64{2, 5} {
-		addTestPath(t, &state, newTestPath("trunk", generation, 1, 1), Options{Writer: 1, RevsLimit: 1})
+		addTestPath(t, &state, newTestPath("trunk", generation, 1, 1), options)
 		if assembler.AddState(&state); state.LeafCount() != 1 {
 			t.Fatalf("leaves = %v, expected one", listLeafIDs(&state))
 		}
 	}
-	if salvaged := assembler.BuildSalvagedState(Salvage{Writer: 2}); salvaged.LeafCount() != 1 {
-		t.Errorf("the salvaged state has %d leaves, expected 1", salvaged.LeafCount())
+	// Another hash means that a live leaf is lost, of which the earlier leaf may be the last copy.
+	for hash, expectedCount := range map[uint64]int{state.LiveLeafHash(): 1, state.LiveLeafHash() + 1: 2} {
+		salvage := Salvage{Writer: 2, LiveLeafHash: hash, WasPruned: func(id RevisionID) bool { return pruned[id.Fingerprint()] }}
+		if salvaged := assembler.BuildSalvagedState(salvage); salvaged.LeafCount() != expectedCount {
+			t.Errorf("the salvaged state has %d leaves, expected %d", salvaged.LeafCount(), expectedCount)
+		}
 	}
 }

@@ -23,12 +23,15 @@ type State struct {
 	branches       branchHeap
 	versionVector  VersionVector
 	channelHistory []string // sorted; replaced, never modified
+	carriedRouting
 
 	elementSum                                    uint64 // sum of the keys of all leaves and version vector entries
 	liveLeafCount, textLeafCount, opaqueLeafCount int
-	metadataBytes                                 int    // sum of Leaf.measureMetadata
-	generationSum                                 uint64 // sum of capGeneration over the leaves
-	maxGeneration                                 uint64 // never decreases: a leaf is removed only in favour of a higher one
+	// liveLeafSum is the sum of the fingerprints of the live leaves.
+	liveLeafSum   uint64
+	metadataBytes int    // sum of Leaf.measureMetadata
+	generationSum uint64 // sum of capGeneration over the leaves
+	maxGeneration uint64 // never decreases: a leaf is removed only in favour of a higher one
 
 	// omittedLeafCount is 0 except after BuildWinnerState. elementSum includes those leaves.
 	omittedLeafCount int
@@ -47,6 +50,8 @@ type branch struct {
 	key       uint64 // computeLeafKey
 
 	changeNumber uint64 // see recent.go; 0 unless the leaf was changed in a wide state
+	lineage      uint64 // see lineage.go; 0 unless the leaf has replaced another in a wide state
+	isUnflushed  bool   // the leaf was added or got other dots since FlushParts
 
 	heapIndex int
 	slot      int32 // index into ancestorIndex.slots
@@ -92,6 +97,17 @@ func (s *State) Leaves() []*Leaf {
 	return leaves
 }
 
+// AllLeaves yields the leaves, the winner first and the others in no defined order.
+func (s *State) AllLeaves() iter.Seq[*Leaf] {
+	return func(yield func(*Leaf) bool) {
+		for _, b := range s.branches {
+			if !yield(&b.Leaf) {
+				return
+			}
+		}
+	}
+}
+
 // LeafCount returns the number of leaves, tombstones included.
 func (s *State) LeafCount() int { return len(s.branches) + s.omittedLeafCount }
 
@@ -104,11 +120,14 @@ func (s *State) MaxGeneration() uint64 { return s.maxGeneration }
 // VersionVector returns the history version vector.
 func (s *State) VersionVector() VersionVector { return s.versionVector }
 
-// ChannelHistory returns every channel that the document has had, sorted.
+// ChannelHistory returns every channel that a revision has named, sorted. It grants nothing; routing.State.History does.
 func (s *State) ChannelHistory() []string { return s.channelHistory }
 
 // Digest returns the digest of the state.
-func (s *State) Digest() Digest {
+func (s *State) Digest() Digest { return s.TreeDigest() + s.routingDigest }
+
+// TreeDigest returns the digest of the state without its routing state.
+func (s *State) TreeDigest() Digest {
 	if len(s.branches) == 0 {
 		return 0
 	}
@@ -118,7 +137,7 @@ func (s *State) Digest() Digest {
 // Contains reports whether id is a leaf or a retained ancestor.
 func (s *State) Contains(id RevisionID) bool { return s.findHolder(id) != nil }
 
-// Path returns id and its retained ancestors, newest first, or nil if the state does not contain id.
+// Path returns id and its retained ancestors up to an abbreviated one, newest first, or nil if the state does not contain id.
 func (s *State) Path(id RevisionID) []RevisionID {
 	holder := s.findHolder(id)
 	if holder == nil {
@@ -156,7 +175,7 @@ func (s *State) Revisions() iter.Seq2[RevisionID, RevisionID] {
 		var roots []RevisionID
 		for _, b := range s.getSortedBranches() {
 			id := b.ID
-			for generation, encodedHash := range b.getPath().iterateAncestors() {
+			for generation, encodedHash := range (path{b.ID, b.ancestors.takeWhole()}).iterateAncestors() {
 				parent := newDecodedRevisionID(generation, encodedHash)
 				if !hasParent[id] && !yield(id, parent) {
 					return
@@ -199,15 +218,17 @@ func (s *State) Clone() *State {
 	for index, b := range s.branches {
 		branches[index] = branch{Leaf: b.Leaf, ancestors: b.ancestors}
 	}
-	return newState(branches, slices.Clone(s.versionVector), s.channelHistory)
+	clone := newState(branches, slices.Clone(s.versionVector), s.channelHistory)
+	clone.carriedRouting = s.carriedRouting
+	return clone
 }
 
 func (s *State) findBranch(id RevisionID) *branch {
-	if s.index != nil {
+	if s.index != nil && !id.isAbbreviated() {
 		return s.index.branchesByID[id]
 	}
 	for _, b := range s.branches {
-		if b.ID == id {
+		if isSameRevision(b.ID, id) {
 			return b
 		}
 	}

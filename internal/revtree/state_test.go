@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-func TestCurrentChannels(t *testing.T) {
+func TestLeafChannels(t *testing.T) {
 	for _, padding := range []int{0, maxNarrowLeaves} {
 		s := new(State)
 		addLeaf := func(label string, deleted bool, channels ...string) RevisionID {
@@ -22,23 +22,23 @@ func TestCurrentChannels(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		checkCurrentChannels := func(expected ...string) {
+		checkLeafChannels := func(expected ...string) {
 			t.Helper()
-			if !slices.Equal(s.CurrentChannels(), expected) {
-				t.Errorf("with %d more tombstones, CurrentChannels() = %v, expected %v", padding, s.CurrentChannels(), expected)
+			if !slices.Equal(s.LeafChannels(), expected) {
+				t.Errorf("with %d more tombstones, LeafChannels() = %v, expected %v", padding, s.LeafChannels(), expected)
 			}
 		}
 		for index := range 1 + padding {
 			addLeaf(fmt.Sprint(index), true, "t")
 		}
 		first, second := addLeaf("first", false, "a", "b"), addLeaf("second", false, "b", "c")
-		checkCurrentChannels("a", "b", "c")
+		checkLeafChannels("a", "b", "c")
 		deleteLeaf(first, "d")
-		checkCurrentChannels("b", "c")
+		checkLeafChannels("b", "c")
 		deleteLeaf(second, "c")
-		checkCurrentChannels("c", "d", "t")
+		checkLeafChannels("c", "d", "t")
 		deleteLeaf(s.Winner().ID)
-		checkCurrentChannels("a", "b", "c", "d", "t")
+		checkLeafChannels("a", "b", "c", "d", "t")
 	}
 }
 

@@ -15,7 +15,7 @@ func TestRepeatedMergeReportsTheLeafThatAFingerprintSuperseded(t *testing.T) {
 	addTestPath(t, tablet, newTestPath("trunk", 2, 2, 1), Options{Writer: 2})
 	pullState(t, tablet, hub, Options{Writer: 2})
 	for mergeIndex := range 2 {
-		result, _ := pullState(t, hub, tablet, Options{Writer: 1, WasPruned: func(id RevisionID) bool { return id == pruned }})
+		result, _ := pullState(t, hub, tablet, Options{Writer: 1, HasFingerprint: func(_, fingerprint uint64) bool { return fingerprint == pruned.Fingerprint() }})
 		if !result.HasSupersededLeaf || hub.LeafCount() != 1 {
 			t.Errorf("merge %d: %+v with the leaves %v, expected HasSupersededLeaf and one leaf", mergeIndex, result, listLeafIDs(hub))
 		}
@@ -29,11 +29,13 @@ func TestSendersFingerprintDiscardsALocalLeaf(t *testing.T) {
 	addTestPath(t, depot, newTestPath("trunk", 30, 30, 1), Options{Writer: 2, RevsLimit: 10, OnPrune: func(_, fingerprint uint64) {
 		blocks[0] = binary.LittleEndian.AppendUint64(blocks[0], fingerprint)
 	}})
-	options := Options{Writer: 1, RequiresFingerprints: true, WasPruned: func(RevisionID) bool { return false }}
+	options := Options{Writer: 1, FingerprintDemand: DemandForGaps, LoadGaps: func() *Gaps { return new(Gaps) }}
 	_, err := mergeEncoded(t, hub, encodeTransfer(t, depot, AppendHaveSet(nil, hub)), options)
 	require.ErrorIs(t, err, ErrFingerprintsOmitted)
 
-	encoded := AppendFingerprintTransfer(nil, encodeTransfer(t, depot, AppendFingerprintHaveSet(nil, AppendHaveSet(nil, hub))), blocks)
+	haveSet := AppendFingerprintHaveSet(nil, AppendHaveSet(nil, hub))
+	encoded, err := AppendFingerprintTransfer(nil, encodeTransfer(t, depot, haveSet), haveSet, depot, StoredFingerprints{Blocks: blocks}, nil)
+	require.NoError(t, err)
 	for length := range encoded {
 		_, err := DecodeTransfer(encoded[:length])
 		require.ErrorIs(t, err, ErrInvalidEncoding)

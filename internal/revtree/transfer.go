@@ -14,7 +14,8 @@ import (
 //	transferRefused: nothing; the states differ by more than a sketch can list
 //	transferListing: transferWhole without any body or ancestor; it only names the bodies to stage
 //	transferConditional: a digest and a transferWhole; never sent, see AppendConditionalTransfer
-//	transferFingerprints: FingerprintBlocks and a transfer of another kind
+//	transferFingerprints, transferFingerprintReply: see fingerprint_exchange.go; a transfer of another kind follows
+//	transferOmitted: the digest of a state that the receiver has kept; see RestoreOmittedState
 const (
 	transferWhole = iota
 	transferDifference
@@ -22,6 +23,8 @@ const (
 	transferListing
 	transferConditional
 	transferFingerprints
+	transferFingerprintReply
+	transferOmitted = 0xff
 )
 
 // DefaultMaxPathBytes holds 20,000 disjoint paths of 100 ids.
@@ -35,6 +38,10 @@ type TransferOptions struct {
 	// MaxPathBytes shortens the paths when their total is larger, which never
 	// affects the leaves of a merge between version vectors. 0 means DefaultMaxPathBytes.
 	MaxPathBytes int
+	// OmitsRouting tells that the receiver runs release 0.4.0.
+	OmitsRouting bool
+	// AbbreviatesTombstones abbreviates the ancestors after the parent of each tombstone. The receiver must have Options.KeepsAbbreviations.
+	AbbreviatesTombstones bool
 	// LoadBody returns the body of a leaf whose Body is nil.
 	LoadBody func(leaf *Leaf) ([]byte, error)
 }
@@ -45,6 +52,7 @@ type Transfer struct {
 	versionVector  VersionVector
 	channelHistory []string
 	branches       []branch
+	carriedRouting
 
 	baseSum     uint64 // transferDifference only
 	removedKeys []uint64
@@ -55,7 +63,7 @@ type Transfer struct {
 	isConditional  bool
 	expectedDigest Digest
 	// fingerprints is nil unless the have set asked for them.
-	fingerprints FingerprintBlocks
+	fingerprints *fingerprintReply
 }
 
 func (t *Transfer) answersSketch() bool {
@@ -78,15 +86,11 @@ func AppendTransfer(dst []byte, s *State, encodedHaveSet []byte, options Transfe
 	}
 	if receiver.sketch != nil && len(s.branches) > 0 {
 		if difference, ok := s.computeDifference(&receiver); ok {
-			encoded := binary.LittleEndian.AppendUint64(append(dst, transferDifference), receiver.elementSum)
-			encoded = binary.AppendUvarint(encoded, uint64(len(difference.removedKeys)))
-			for _, key := range difference.removedKeys {
-				encoded = binary.LittleEndian.AppendUint64(encoded, key)
-			}
+			encoded := appendDifferenceHeader(dst, receiver.elementSum, difference.removedKeys)
 			if _, err := loadBodies(difference.leaves, options); err != nil {
 				return dst, err
 			}
-			return s.appendContent(encoded, difference.versionVector, difference.leaves, false, options.MaxPathBytes), nil
+			return s.appendContent(encoded, difference.versionVector, difference.leaves, false, options), nil
 		}
 		if len(s.branches) > maxNarrowLeaves {
 			return AppendSketchRefusal(dst), nil
@@ -109,20 +113,40 @@ func AppendTransfer(dst []byte, s *State, encodedHaveSet []byte, options Transfe
 			leaves[index].ancestors = ancestorList{}
 		}
 	}
-	return s.appendContent(append(dst, kind), s.versionVector, leaves, true, options.MaxPathBytes), nil
+	return s.appendContent(append(dst, kind), s.versionVector, leaves, true, options), nil
+}
+
+// appendDifferenceHeader appends a transferDifference up to its state.
+func appendDifferenceHeader(dst []byte, baseSum uint64, removedKeys []uint64) []byte {
+	dst = binary.AppendUvarint(binary.LittleEndian.AppendUint64(append(dst, transferDifference), baseSum), uint64(len(removedKeys)))
+	for _, key := range removedKeys {
+		dst = binary.LittleEndian.AppendUint64(dst, key)
+	}
+	return dst
 }
 
 // AppendSketchRefusal appends the transfer that makes a receiver repeat its request with AppendLeafHaveSet.
 func AppendSketchRefusal(dst []byte) []byte { return append(dst, transferRefused) }
 
-func (s *State) appendContent(dst []byte, versionVector VersionVector, leaves []outgoingLeaf, isWhole bool, maxPathBytes int) []byte {
-	limitPaths(leaves, maxPathBytes)
+func (s *State) appendContent(dst []byte, versionVector VersionVector, leaves []outgoingLeaf, isWhole bool, options TransferOptions) []byte {
+	if options.OmitsRouting {
+		tree := *s
+		tree.carriedRouting = carriedRouting{}
+		s = &tree
+	}
+	for index := range leaves {
+		leaf := &leaves[index]
+		if leaf.ancestors = leaf.ancestors.takeWhole(); options.AbbreviatesTombstones && leaf.branch.Deleted {
+			leaf.ancestors = path{leaf.branch.ID, leaf.ancestors}.abbreviate()
+		}
+	}
+	limitPaths(leaves, options.MaxPathBytes)
 	const typicalLeafHeaderBytes = 64
 	size := 0
 	for _, leaf := range leaves {
 		size += typicalLeafHeaderBytes + len(leaf.ancestors.data) + len(leaf.body)
 	}
-	dst = appendStateHeader(slices.Grow(dst, size+10*len(versionVector)), versionVector, s.channelHistory, len(leaves))
+	dst = s.appendHeader(slices.Grow(dst, size+10*len(versionVector)), versionVector, len(leaves))
 	for _, leaf := range leaves {
 		var flags byte
 		if isWhole {
@@ -204,11 +228,7 @@ func limitPaths(leaves []outgoingLeaf, maxBytes int) {
 // DecodeTransfer decodes untrusted bytes. The result aliases data.
 func DecodeTransfer(data []byte) (*Transfer, error) {
 	d := newDecoder(data)
-	transfer := &Transfer{kind: d.ReadUint8()}
-	if transfer.kind == transferFingerprints {
-		transfer.fingerprints = d.readFingerprintBlocks()
-		transfer.kind = d.ReadUint8()
-	}
+	transfer := &Transfer{fingerprints: d.readFingerprintReply(), kind: d.ReadUint8()}
 	if transfer.kind == transferConditional {
 		transfer.isConditional, transfer.expectedDigest = true, Digest(d.ReadUint64())
 		transfer.kind = d.ReadUint8()
@@ -224,6 +244,8 @@ func DecodeTransfer(data []byte) (*Transfer, error) {
 	case transferWhole, transferListing:
 		d.readContent(transfer)
 	case transferRefused:
+	case transferOmitted:
+		return nil, ErrFingerprintsOmitted
 	default:
 		d.reportInvalid("unknown transfer kind")
 	}
@@ -248,7 +270,7 @@ func (t *Transfer) Digest() Digest {
 	for index := range t.branches {
 		elementSum += computeLeafKey(t.branches[index].ID, t.branches[index].Dots)
 	}
-	return computeDigest(elementSum, t.channelHistory)
+	return computeDigest(elementSum, t.channelHistory) + t.routingDigest
 }
 
 // VersionVector returns the sender's version vector. Before State.CompleteTransfer, the reply to a sketch has
@@ -258,16 +280,6 @@ func (t *Transfer) VersionVector() VersionVector {
 		return t.completeVersionVector
 	}
 	return t.versionVector
-}
-
-// SupersedesLeaf reports whether the sender's version vector covers a leaf of s that the sender does not hold.
-// It requires State.CompleteTransfer.
-func (t *Transfer) SupersedesLeaf(s *State) bool {
-	isHeld := make(map[RevisionID]bool)
-	for leaf := range t.Leaves() {
-		isHeld[leaf.ID] = true
-	}
-	return slices.ContainsFunc(s.branches, func(local *branch) bool { return !isHeld[local.ID] && t.VersionVector().CoversAny(local.Dots) })
 }
 
 // ChannelHistory returns the sender's channel history.

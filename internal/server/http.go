@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -30,14 +31,16 @@ type httpOptions struct {
 	tlsConfig      *tls.Config        // nil for plain HTTP
 	quicEndpoint   *handover.Endpoint // nil without QUIC
 	maxConnections int
-	logger         *slog.Logger
+	// limits is nil, or the result of newConnectionLimits for maxConnections.
+	limits *connectionLimits
+	logger *slog.Logger
 }
 
 type connectionKey struct{}
 
 // serveHTTP serves HTTP/1.1 on listener, and sync on options.quicEndpoint, until ctx ends, then shuts down gracefully.
 func serveHTTP(ctx context.Context, listener net.Listener, options httpOptions) error {
-	limits := &connectionLimits{maxConnections: int64(options.maxConnections), setUpSlots: newSetUpSlots()}
+	limits := cmp.Or(options.limits, newConnectionLimits(int64(options.maxConnections)))
 	listener = &limitedListener{listener, limits}
 	if options.tlsConfig != nil {
 		listener = tls.NewListener(listener, limitSyncHandshakes(options.tlsConfig))
@@ -91,18 +94,8 @@ func (o *httpOptions) serveRequest(w http.ResponseWriter, r *http.Request) {
 	c := r.Context().Value(connectionKey{}).(*connection)
 	if o.quicEndpoint != nil && handover.IsJoinRequest(r) {
 		if o.quicEndpoint.ServeJoin(w, r) {
-			c.stopCounting()
+			c.limits.removeConnection(c)
 		}
-		return
-	}
-	if c.isOverLimit {
-		// net/http drains the request body; the deadline bounds that.
-		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(time.Second))
-		w.Header().Set("Content-Type", "application/json")
-		w.Header().Set("Connection", "close")
-		w.Header().Set("Retry-After", "5")
-		w.WriteHeader(http.StatusServiceUnavailable)
-		fmt.Fprintf(w, `{"error":"too_many_connections","reason":"The server is at its limit of %d connections."}`+"\n", o.maxConnections)
 		return
 	}
 	if isSyncUpgrade(r) {

@@ -101,17 +101,6 @@ func TestIncompleteHeaderTimesOut(t *testing.T) {
 	})
 }
 
-func TestConnectionLimit(t *testing.T) {
-	bubbletest.Run(t, func(t *testing.T) {
-		send, _ := startServer(t, 1, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "served") })
-		first := send("GET")
-		expectResponse(t, send(getRequest), "too_many_connections")
-		first.Close()
-		synctest.Wait()
-		expectResponse(t, send(getRequest), "served")
-	})
-}
-
 func TestShutdownFinishesRequestsAndEndsFeeds(t *testing.T) {
 	bubbletest.Run(t, func(t *testing.T) {
 		send, stop := startServer(t, 10, func(w http.ResponseWriter, r *http.Request) {

@@ -1,25 +1,15 @@
 package server
 
 import (
+	"container/list"
 	"errors"
+	"io"
 	"net"
 	"sync/atomic"
+	"time"
 
 	"github.com/portmere/coppice/internal/rawconn"
 )
-
-// refusalConnections is how many connections past the limit are kept to be answered
-// with 503. Any further one is closed unanswered.
-const refusalConnections = 128
-
-// connectionLimits is shared by the listeners of a server.
-type connectionLimits struct {
-	maxConnections int64
-	openCount      atomic.Int64
-	setUpSlots     chan struct{}
-	// waitingCount is the length of the queue for setUpSlots.
-	waitingCount atomic.Int64
-}
 
 // limitedListener bounds the number of open connections.
 type limitedListener struct {
@@ -28,47 +18,49 @@ type limitedListener struct {
 }
 
 func (l *limitedListener) Accept() (net.Conn, error) {
-	for {
-		accepted, err := l.Listener.Accept()
-		if err != nil {
-			return nil, err
-		}
-		openCount := l.openCount.Add(1)
-		c := &connection{Conn: rawconn.Conn{Conn: accepted}, limits: l.connectionLimits, isOverLimit: openCount > l.maxConnections}
-		if openCount <= l.maxConnections+refusalConnections {
-			rawconn.SelectBBR(accepted)
-			rawconn.LimitUnsentBytes(accepted)
-			return c, nil
-		}
-		c.Close()
+	accepted, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
 	}
+	rawconn.SelectBBR(accepted)
+	rawconn.LimitUnsentBytes(accepted)
+	c := &connection{Conn: rawconn.Conn{Conn: accepted}, limits: l.connectionLimits}
+	if evicted := l.addConnection(c); evicted != nil {
+		evicted.Close()
+	}
+	return c, nil
 }
 
 // connection counts toward the limit until it is closed, or has joined another.
 type connection struct {
 	rawconn.Conn
 	limits         *connectionLimits
-	isOverLimit    bool
-	isUncounted    atomic.Bool
 	holdsSetUpSlot atomic.Bool
+
+	// limits.mutex guards these fields. A counted connection has exactly one of them set.
+	anonymousEntry *list.Element
+	owner          connectionOwner
 }
 
-// CloseWrite lets net/http deliver an error response before it resets a connection with unread input.
+// lingerTimeout bounds how long the input after an error response is discarded.
+const lingerTimeout = 3 * time.Second
+
+// CloseWrite lets net/http deliver an error response before it resets a connection with unread input. It returns once the client
+// has closed, or after lingerTimeout: net/http waits only 500 ms, and a client whose write fails first never reports the response.
 func (c *connection) CloseWrite() error {
-	if tcpConnection, ok := c.Conn.Conn.(*net.TCPConn); ok {
-		return tcpConnection.CloseWrite()
+	tcpConnection, ok := c.Conn.Conn.(*net.TCPConn)
+	if !ok {
+		return errors.ErrUnsupported
 	}
-	return errors.ErrUnsupported
+	if err := errors.Join(tcpConnection.CloseWrite(), tcpConnection.SetReadDeadline(time.Now().Add(lingerTimeout))); err != nil {
+		return err
+	}
+	_, _ = io.Copy(io.Discard, tcpConnection) // The deadline or a reset ends it too.
+	return nil
 }
 
 func (c *connection) Close() error {
 	c.releaseSetUpSlot()
-	c.stopCounting()
+	c.limits.removeConnection(c)
 	return c.Conn.Close()
-}
-
-func (c *connection) stopCounting() {
-	if !c.isUncounted.Swap(true) {
-		c.limits.openCount.Add(-1)
-	}
 }

@@ -1,7 +1,10 @@
 package server
 
 import (
+	"bufio"
+	"io"
 	"net"
+	"net/http"
 	"os"
 	"testing"
 	"time"
@@ -18,7 +21,7 @@ func TestAcceptedConnectionQueuesLittleUnsentData(t *testing.T) {
 	require.NoError(t, err)
 	defer client.Close()
 	require.NoError(t, client.(*net.TCPConn).SetReadBuffer(32<<10))
-	accepted, err := (&limitedListener{listener, &connectionLimits{maxConnections: 1}}).Accept()
+	accepted, err := (&limitedListener{listener, newConnectionLimits(1)}).Accept()
 	require.NoError(t, err)
 	defer accepted.Close()
 
@@ -27,5 +30,28 @@ func TestAcceptedConnectionQueuesLittleUnsentData(t *testing.T) {
 	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
 	if count > 384<<10 {
 		t.Errorf("the kernel took %d bytes that the client did not read, expected at most %d", count, 384<<10)
+	}
+}
+
+func TestClientThatKeepsSendingGetsTheErrorResponse(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusRequestEntityTooLarge) })}
+	go func() { _ = server.Serve(&limitedListener{listener, newConnectionLimits(1)}) }()
+	defer server.Close()
+	client, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer client.Close()
+
+	_, err = io.WriteString(client, "PUT / HTTP/1.1\r\nHost: server\r\nContent-Length: 1000000000\r\n\r\n")
+	require.NoError(t, err)
+	// This exceeds the socket buffers, so it succeeds only if the server reads it.
+	_, err = client.Write(make([]byte, 32<<20))
+	require.NoError(t, err)
+	response, err := http.ReadResponse(bufio.NewReader(client), nil)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusRequestEntityTooLarge {
+		t.Errorf("the status is %d, expected 413", response.StatusCode)
 	}
 }

@@ -56,7 +56,7 @@ func TestQUICIsRefusedNearTheLimitAndInABurst(t *testing.T) {
 		openCount, waitingCount int64
 		expected                bool
 	}{{0, 0, true}, {80, maxWaitingCountForQUIC - 1, true}, {90, 0, false}, {0, maxWaitingCountForQUIC, false}} {
-		limits := &connectionLimits{maxConnections: 100}
+		limits := newConnectionLimits(100)
 		limits.openCount.Store(test.openCount)
 		limits.waitingCount.Store(test.waitingCount)
 		if limits.hasCapacityForQUIC() != test.expected {

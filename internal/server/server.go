@@ -78,6 +78,13 @@ func Run(ctx context.Context, settings config.Config, version string, logOutput 
 	}
 
 	nodeOptions.Store.ObserveFsync, nodeOptions.ObserveSession = metrics.ObserveFsync, metrics.ObserveSession
+	options.limits = newConnectionLimits(int64(options.maxConnections))
+	nodeOptions.HasFewFreeConnections = func() bool { return options.limits.openCount.Load() > options.limits.maxConnections*3/4 }
+	if nodeOptions.Role == node.RoleHub { // Only a hub reports starvation, and the probes keep an idle process awake.
+		starvation := new(scheduler.StarvationMonitor)
+		defer starvation.Start()()
+		nodeOptions.Tuning.MeasureStarvation = starvation.MeasureStarvation
+	}
 	n, err := node.Open(nodeOptions)
 	if err != nil {
 		return fmt.Errorf("open data directory %s: %w", settings.Data, err)
@@ -100,7 +107,8 @@ func Run(ctx context.Context, settings config.Config, version string, logOutput 
 		authenticator, err = auth.New(auth.Options{
 			Store: n.Store(), Role: auth.Role(n.Role()), NodeName: n.Name(), Directory: settings.Data,
 			AdminUser: settings.Admin.User, AdminPassword: password, TrustProxy: settings.TLS.ProxyTerminated,
-			ForwardRenewal: n.ForwardRenewal, Logger: logger,
+			IdentityPath: settings.GetIdentityPath(), OwnToken: n.GetOwnToken(),
+			ForwardRenewal: n.ForwardRenewal, ForwardPasswordCheck: n.ForwardPasswordCheck, Logger: logger,
 		})
 		return err
 	})
@@ -109,9 +117,11 @@ func Run(ctx context.Context, settings config.Config, version string, logOutput 
 	}
 	defer authenticator.Close()
 	n.SetAuthenticator(authenticator)
-	options.handler = httpapi.New(httpapi.Options{
+	handler := httpapi.New(httpapi.Options{
 		Node: n, Authenticator: authenticator, Logger: logger, Metrics: metrics, Version: version, CORSOrigins: settings.HTTP.CORSOrigins,
+		AdmitConnection: admitConnection, SpoolDirectory: settings.Data,
 	})
+	options.handler = handler
 
 	serverURL := formatServerURL(settings, listener.Addr().(*net.TCPAddr))
 	publisher := &address.Publisher{Directory: settings.Data, URL: serverURL}
@@ -132,6 +142,7 @@ func Run(ctx context.Context, settings config.Config, version string, logOutput 
 		})
 	}
 	group.Go(func() { certificates.reloadOnSignals(ctx, reloadSignals, n, logger) })
+	group.Go(func() { handler.Run(ctx) })
 	for _, task := range tasks {
 		group.Go(func() { task(ctx, n) })
 	}
@@ -151,31 +162,35 @@ func NewLogger(settings config.Log, output io.Writer) *slog.Logger {
 
 // BuildNodeOptions converts validated settings and reads the tokens that they name. clientConfig is for outgoing connections.
 func BuildNodeOptions(settings config.Config, clientConfig *tls.Config, logger *slog.Logger) (options node.Options, err error) {
+	links := settings.ExpandLinks()
 	options = node.Options{
 		Store: store.Options{
 			Directory:        settings.Data,
 			CacheBytes:       int64(settings.Storage.CacheMiB) << 20,
 			FingerprintBytes: convertFingerprintBudget(settings.Storage.FingerprintMiB),
 		},
-		Name: settings.Name, Role: node.Role(settings.Role), TLS: clientConfig, Logger: logger,
-		AttestationKeyPath: findAttestationKeyPath(settings.Links),
-		SaveToken:          func(database, token string) error { return saveRenewedToken(settings.Links, database, token) },
-		Tuning:             replicate.Tuning{CountIdleProcessors: scheduler.CountIdleProcessors},
+		Name: settings.Name, Role: node.Role(settings.GetNodeRole()), Region: settings.Region, TLS: clientConfig, Logger: logger,
+		SaveToken: func(database, token string) error { return saveRenewedToken(links, database, token) },
+		Tuning:    replicate.Tuning{CountIdleProcessors: scheduler.CountIdleProcessors},
 	}
 	options.Store.ObjectRetention = settings.ObjectStorage.GetRetention()
 	if options.Store.Objects, err = settings.ObjectStorage.NewClient(); err != nil {
 		return options, err
 	}
-	for _, link := range settings.Links {
+	options.Store.ShardLayout, options.Shards.Seeds = settings.Shards.GetLayout(), settings.Shards.ListSeeds()
+	options.Shards.FormerHubs = settings.Shards.FormerHubs
+	for _, link := range links {
+		if options.Store.ShardLayout.IsSharded(link.Database) {
+			options.Shards.RevsLimit = link.RevsLimit
+		}
 		token, err := readLatestToken(link)
 		if err != nil {
 			return options, err
 		}
-		options.EarlierTokens = append(options.EarlierTokens, readEarlierTokens(link)...)
 		if len(link.Upstreams)+len(link.Peers) > 0 {
 			options.Links = append(options.Links, node.Link{
 				Database: link.Database, Upstreams: link.Upstreams, Peers: link.Peers, Channels: link.Channels, Token: token, Manual: link.Manual,
-				AuthSource: link.AuthSource, OnDemand: link.OnDemand, AttachmentBudgetBytes: int64(link.AttachmentBudgetMiB) << 20,
+				FollowGroups: link.FollowGroups, AuthSource: link.AuthSource, OnDemand: link.OnDemand, AttachmentBudgetBytes: int64(link.AttachmentBudgetMiB) << 20,
 			})
 		}
 	}
@@ -193,6 +208,9 @@ func convertFingerprintBudget(mebibytes *float64) int64 {
 // EnsureDatabases creates the databases that settings name and applies their revs_limit.
 func EnsureDatabases(n *node.Node, settings config.Config) error {
 	for _, link := range settings.Links {
+		if n.Role() == node.RoleHub && n.Store().ShardLayout().IsSharded(link.Database) {
+			continue // The shard map selects its replicas.
+		}
 		if _, err := n.EnsureDatabase(link.Database, link.RevsLimit); err != nil {
 			return fmt.Errorf("link.database %q: %w", link.Database, err)
 		}

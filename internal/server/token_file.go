@@ -1,8 +1,6 @@
 package server
 
 import (
-	"slices"
-
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/config"
 	"github.com/portmere/coppice/internal/privatefile"
@@ -12,19 +10,6 @@ import (
 // which a node can still catch up after the loss of its data directory. The token file itself
 // belongs to the operator, who may be replacing it.
 const renewedTokenSuffix = ".renewed"
-
-// earlierTokenSuffix names a file that holds the last renewal with another signing key than the latest.
-const earlierTokenSuffix = ".earlier"
-
-// attestationKeySuffix names a file beside the first token file. A credential takes no second key.
-const attestationKeySuffix = ".key"
-
-func findAttestationKeyPath(links []config.Link) string {
-	if index := slices.IndexFunc(links, usesTokenFile); index >= 0 {
-		return links[index].TokenFile + attestationKeySuffix
-	}
-	return ""
-}
 
 func usesTokenFile(link config.Link) bool { return link.Token == "" && link.TokenFile != "" }
 
@@ -40,19 +25,6 @@ func readLatestToken(link config.Link) (string, error) {
 	return token, nil
 }
 
-// readEarlierTokens returns the readable tokens that readLatestToken may have passed over, newest first.
-func readEarlierTokens(link config.Link) (tokens []string) {
-	if !usesTokenFile(link) {
-		return nil
-	}
-	for _, suffix := range []string{earlierTokenSuffix, ""} {
-		if token, err := config.ReadSecretFile("link.token_file", link.TokenFile+suffix); err == nil {
-			tokens = append(tokens, token)
-		}
-	}
-	return tokens
-}
-
 func saveRenewedToken(links []config.Link, database, token string) error {
 	for _, link := range links {
 		if link.Database != database || !usesTokenFile(link) {
@@ -61,11 +33,6 @@ func saveRenewedToken(links []config.Link, database, token string) error {
 		saved, err := readLatestToken(link)
 		if err != nil || !auth.IsRenewalOf(token, saved) {
 			return err
-		}
-		if auth.IsAlternativeOf(saved, token) {
-			if err := privatefile.Write(link.TokenFile+earlierTokenSuffix, []byte(saved+"\n")); err != nil {
-				return err
-			}
 		}
 		return privatefile.Write(link.TokenFile+renewedTokenSuffix, []byte(token+"\n"))
 	}

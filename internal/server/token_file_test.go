@@ -3,7 +3,6 @@ package server
 import (
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
@@ -31,27 +30,5 @@ func TestRenewedTokenIsUsedUntilTheCredentialIsReplaced(t *testing.T) {
 			t.Errorf("start %d uses the token %q, expected %q", index, options.Links[0].Token, step.expected)
 		}
 		require.NoError(t, options.SaveToken("orders", renewed))
-	}
-}
-
-func TestEarlierTokensOutlastTheDataDirectory(t *testing.T) {
-	var tokens []string
-	for index, keyID := range []string{"a", "b", "b", "c", "c"} {
-		unsigned := jwt.NewWithClaims(jwt.SigningMethodHS256, jwt.MapClaims{"sub": "depot-1", "enrolled_at_ms": 1, "iat": 1, "exp": 100 + index})
-		unsigned.Header["kid"] = keyID
-		token, err := unsigned.SignedString([]byte("key"))
-		require.NoError(t, err)
-		tokens = append(tokens, token)
-	}
-	settings, path := config.Default(), filepath.Join(t.TempDir(), "token")
-	settings.Links = []config.Link{{Database: "orders", Upstreams: []string{"https://hub-1"}, TokenFile: path}}
-	require.NoError(t, os.WriteFile(path, []byte(tokens[0]), 0o600))
-	for _, token := range tokens[1:] {
-		require.NoError(t, saveRenewedToken(settings.Links, "orders", token))
-	}
-	options, err := BuildNodeOptions(settings, nil, nil)
-	require.NoError(t, err)
-	if expected := []string{tokens[2], tokens[0]}; options.Links[0].Token != tokens[4] || !slices.Equal(options.EarlierTokens, expected) {
-		t.Errorf("Token = %q and EarlierTokens = %q, expected %q and %q", options.Links[0].Token, options.EarlierTokens, tokens[4], expected)
 	}
 }

@@ -68,11 +68,9 @@ func TestWriteRulesApplyToEditsAndMerges(t *testing.T) {
 		{"pull in a foreign document", crewAccess, []string{"depot"}, []string{"crew"}, ErrForbidden},
 		{"edit with a read grant only", Access{Read: []string{"crew"}}, []string{"crew"}, []string{"crew"}, ErrForbidden},
 		{"forward a foreign document", depotAccess, []string{"other"}, []string{"other"}, nil},
-		{"forward into a third channel", depotAccess, []string{"other"}, []string{"third"}, ErrForbidden},
-		{"forward into own channel", depotAccess, []string{"other"}, []string{"crew"}, ErrForbidden},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			hub, device := newFixture(t), newFixture(t)
+			hub, device := newHub(t), newFixture(t)
 			var parent revtree.RevisionID
 			for _, channel := range test.history {
 				parent = hub.put("a", channel, channel)
@@ -94,19 +92,74 @@ func TestWriteRulesApplyToEditsAndMerges(t *testing.T) {
 	}
 }
 
-func TestSubscribedNodeRefusesANewDocumentThatNoServerCanAuthorize(t *testing.T) {
-	for subscribed, expected := range map[string]error{"depot": nil, "foreign-depot": ErrForbidden} {
-		f := newFixture(t)
-		require.NoError(t, f.db.SetSubscription([]string{subscribed}))
-		_, err := writeEdit(f.db.WithAccess(crewAccess), newEdit("write-only", noParent, "1", "depot"))
-		require.ErrorIs(t, err, expected)
-		_, err = writeEdit(f.db.WithAccess(crewAccess), newEdit("readable", noParent, "1", "crew", "depot"))
-		require.NoError(t, err)
+func TestDeleteConflictPermitsNoUngrantedChannel(t *testing.T) {
+	hub := newHub(t)
+	hub.put("a", "1", "crew")
+	tablet := newSubscriber(t, hub, "crew")
+	tablet.deleteWinner("a")
+	edited := hub.put("a", "2", "crew")
+	require.NoError(t, copyDocument(t, tablet.Handle, hub.Handle, "a", false).Err)
+	_, err := writeEdit(hub.db.WithAccess(crewAccess), newEdit("a", edited, "3", "crew", "office"))
+	require.ErrorIs(t, err, ErrForbidden)
+}
+
+func TestDeletionOfOneBranchNamesNoUngrantedChannel(t *testing.T) {
+	hub := newHub(t)
+	hub.put("a", "1", "crew")
+	tablet := newSubscriber(t, hub, "crew")
+	branch := tablet.put("a", "tablet", "crew")
+	hub.put("a", "hub", "crew")
+	require.NoError(t, copyDocument(t, tablet.Handle, hub.Handle, "a", false).Err)
+	for _, test := range []struct {
+		channel  string
+		expected error
+	}{{"office", ErrForbidden}, {"crew", nil}} {
+		deletion := newEdit("a", branch, "deleted", test.channel)
+		deletion.Deleted = true
+		_, err := writeEdit(hub.db.WithAccess(crewAccess), deletion)
+		require.ErrorIs(t, err, test.expected)
+	}
+}
+
+func TestWriterThatCannotReadADocumentDoesNotMoveIt(t *testing.T) {
+	for _, channel := range []string{"third", "crew"} {
+		hub := newHub(t)
+		parent := hub.put("a", "1", "foreign")
+		device, server := newSubscriber(t, hub, "foreign"), hub.db.WithAccess(depotAccess)
+		_, err := writeEdit(server, newEdit("a", parent, "direct", channel))
+		require.ErrorIs(t, err, ErrForbidden)
+		device.put("a", "pushed", channel)
+		require.ErrorIs(t, copyDocument(t, device.Handle, server, "a", false).Err, ErrForbidden)
+		hub.requireCurrentChannels("a", "foreign")
+		requireEqual(t, "feed of the requested channel", scanAll(t, hub.Handle, channel), nil)
+		requireEqual(t, "transfer", readTransfer(t, server, TransferRequest{ID: "a"}, nil), Transfer{})
+	}
+}
+
+func TestDepotUploadsACreationInAChannelThatNeitherItNorTheAuthorReads(t *testing.T) {
+	hub, depot := newHub(t), newDepot(t)
+	_, err := writeEdit(depot.db.WithAccess(crewAccess), newEdit("a", noParent, "1", "depot"))
+	require.NoError(t, err)
+	require.NoError(t, copyDocument(t, depot.Handle, hub.db.WithAccess(depotAccess), "a", false).Err)
+	hub.requireCurrentChannels("a", "depot")
+}
+
+// The error must not tell whether the document has an attachment of that name.
+func TestOutsidersStubIsRefusedAlikeWhetherOrNotItMatches(t *testing.T) {
+	hub := newHub(t)
+	edit := newEdit("a", noParent, "1", "foreign")
+	edit.Attachments = []revtree.Attachment{hub.putBlob("photo", "pixels")}
+	first := hub.apply(edit)
+	for _, name := range []string{"photo", "absent"} {
+		probe := newEdit("a", noParent, name, "crew")
+		probe.Path, probe.AttachmentStubs = append(parsePath(t, "2-"+name), first), []AttachmentStub{{Name: name}}
+		_, err := writeEdit(hub.db.WithAccess(crewAccess), probe)
+		require.ErrorIs(t, err, ErrForbidden)
 	}
 }
 
 func TestUntrustedTransferIsValidated(t *testing.T) {
-	hub, device := newFixture(t), newFixture(t)
+	hub, device := newHub(t), newFixture(t)
 	device.isDamaged = true
 	for id, body := range map[string]string{"malformed": `{"channels":["crew"]`, "mislabelled": `{"channels":["other"]}`} {
 		device.apply(Edit{ID: id, Path: parsePath(t, "1-a"), Body: []byte(body), Channels: []string{"crew"}})

@@ -15,7 +15,7 @@ import (
 var errIncomplete = errors.New("bodies or blobs are missing")
 
 // A leafAdmitter decides whether one write or merge may add leaves and channels to a document. revtree
-// calls it before it changes the state. The grants and the growth quota apply to both; the content
+// calls it before it changes the state. The growth quota applies to both; the content
 // of a write is checked by admitWrittenLeaves, and that of a transfer by admitReceivedLeaves.
 type leafAdmitter struct {
 	handle      *Handle
@@ -23,7 +23,7 @@ type leafAdmitter struct {
 	change      *change
 	quota       growthQuota
 
-	// leavesAttachments gives absent content an upstream marker, instead of listing it as missing.
+	// leavesAttachments gives absent content that a hub holds an upstream marker, instead of listing it as missing.
 	leavesAttachments bool
 
 	// unobtainable is MergeBatch.Unobtainable. omittedBlobs lists those of it that get a missing marker.
@@ -47,9 +47,6 @@ func (a *leafAdmitter) buildOptions(admitContent func(added []*revtree.Leaf) err
 		if err := validateChannels(newChannels); err != nil {
 			return err
 		}
-		if err := a.handle.checkAddedChannels(a.change, newChannels); err != nil {
-			return err
-		}
 		if err := admitContent(added); err != nil {
 			return err
 		}
@@ -65,6 +62,9 @@ func (a *leafAdmitter) chargeGrowth() { a.quota.chargeGrowth(a.change.state.Size
 func (a *leafAdmitter) admitWrittenLeaves(added []*revtree.Leaf, edit *Edit) error {
 	if len(added) == 0 {
 		return nil
+	}
+	if err := a.admitLostStubs(edit); err != nil {
+		return err
 	}
 	var uploaded, missing []revtree.Attachment
 	for _, attachment := range edit.Attachments {
@@ -103,7 +103,7 @@ func (a *leafAdmitter) pinOwnBlobs(missing, attachments []revtree.Attachment) ([
 				continue
 			}
 		}
-		if a.leavesAttachments {
+		if a.leavesAttachments && !slices.Contains(a.change.blobs.unuploaded, attachment.SHA256) {
 			a.change.blobs.leftUpstream = append(a.change.blobs.leftUpstream, attachment)
 		} else {
 			missing = append(missing, attachment)

@@ -14,6 +14,7 @@ import (
 	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 // errFilesInUse reports an eviction that must be repeated.
@@ -132,7 +133,7 @@ func (d *Database) markVictims(ctx context.Context, excessBytes int64, isReplica
 		return nil, err
 	}
 	var files []storedFile
-	prefix := d.space.AppendBlobKey(nil, sectionFile, nil)
+	prefix := d.space.AppendBlobKey(nil, layout.SectionFile, nil)
 	if err := d.scanPaged(kv.NewPrefixRange(prefix), func(key, value []byte) error {
 		fileBytes, size := binary.Uvarint(value)
 		storeTime, _ := binary.Uvarint(value[max(0, size):])
@@ -164,7 +165,7 @@ func (d *Database) markVictims(ctx context.Context, excessBytes int64, isReplica
 }
 
 // listReplicatedReferences returns the documents that refer to the blob, or none unless all of them are replicated.
-// It returns none for a retained blob, which no hub may have seen.
+// It returns none for a retained blob or that of a pending record, which no hub may keep.
 func (d *Database) listReplicatedReferences(sha [32]byte, isReplicated ReplicationCheck) (ids []string, err error) {
 	err = d.read(func(r *reader) (err error) {
 		if isRetained, err := r.isRetained(sha); isRetained || err != nil {
@@ -175,7 +176,7 @@ func (d *Database) listReplicatedReferences(sha [32]byte, isReplicated Replicati
 			pointer, headerError := r.readHeader(id)
 			// The feed of an upstream would not tell that it has discarded a document outside the subscription.
 			awaitsRemoval := d.refetches.contains(id) && (pointer.IsHidden() || pointer.IsOutside(*d.subscription.Load()))
-			if err = cmp.Or(err, headerError); err != nil || awaitsRemoval || !isReplicated(id, pointer.Sequence) {
+			if err = cmp.Or(err, headerError); err != nil || awaitsRemoval || IsPendingRecordID(id) || !isReplicated(id, pointer.Sequence) {
 				ids = nil
 				break
 			}

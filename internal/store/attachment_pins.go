@@ -15,7 +15,9 @@ type Pin struct {
 	Name string `json:"attachment,omitempty"`
 }
 
-func (p Pin) getKey() string { return string(layout.AppendField([]byte(pinPrefix), p.ID)) + p.Name }
+func (p Pin) getKey() string {
+	return string(layout.AppendField([]byte(layout.PinPrefix), p.ID)) + p.Name
+}
 
 // AddPin durably stores pin, which also covers attachments that the document gains later. It returns
 // ErrNotFound for a document that is not held.
@@ -40,8 +42,8 @@ func (d *Database) lockPins() (unlock func()) {
 
 // ListPins returns all pins.
 func (d *Database) ListPins() (pins []Pin, err error) {
-	err = d.ScanMetadata(pinPrefix, func(key string, _ []byte) error {
-		decoder := binread.Decoder{Data: []byte(key[len(pinPrefix):])}
+	err = d.ScanMetadata(layout.PinPrefix, func(key string, _ []byte) error {
+		decoder := binread.Decoder{Data: []byte(key[len(layout.PinPrefix):])}
 		id := string(decoder.ReadField())
 		pins = append(pins, Pin{ID: id, Name: string(decoder.Data)})
 		return nil

@@ -96,7 +96,7 @@ func (d *Database) newRelayHandle(id string) *Handle {
 
 // newClaimHandle is newRelayHandle for a download that also proves h to have been a reader of id.
 func (h *Handle) newClaimHandle(id string) *Handle {
-	return h.database.WithAccess(Access{Name: "\x00claimed " + string(layout.AppendField(nil, id)) + cmp.Or(h.current, h).getNamespace()})
+	return h.database.WithAccess(Access{Name: "\x00claimed " + string(layout.AppendField(nil, id)) + h.getNamespace()})
 }
 
 // hasBeenReadable reports whether the document has ever had a channel that h reads, or that a former grant did.
@@ -150,11 +150,11 @@ func (h *Handle) ServeOnDemand(ctx context.Context, request AttachmentRequest, m
 		return nil, err
 	}
 	if isRetained {
-		if content, err := d.openBlob(sha); !isLostBlob(err) {
+		if content, err := d.openBlob(sha); !blob.IsLost(err) {
 			return content, err
 		}
 	}
-	if request.RechecksMarker && d.isContentMissing(id, sha) {
+	if request.RechecksMarker && d.IsContentMissing(id, sha) {
 		const recheckTimeout = 3 * time.Second // A longer download goes on, for the next request.
 		recheckContext, cancel := context.WithTimeout(ctx, recheckTimeout)
 		defer cancel()
@@ -163,9 +163,9 @@ func (h *Handle) ServeOnDemand(ctx context.Context, request AttachmentRequest, m
 		}
 	}
 	// A missing marker is a verdict at once. RecoverMissingContent asks the other servers, which may be unreachable.
-	if d.isContentMissing(id, sha) && mayForward {
+	if d.IsContentMissing(id, sha) && mayForward {
 		return nil, fmt.Errorf("%w: %w", ErrNotFound, ErrAbsentInFleet)
-	} else if d.isContentMissing(id, sha) {
+	} else if d.IsContentMissing(id, sha) {
 		return nil, fmt.Errorf("%w: %w", ErrNotFound, ErrAbsentOnServer)
 	}
 	content, err := d.WithAccess(FullAccess).WithHidden().FetchAttachment(ctx, id, sha)

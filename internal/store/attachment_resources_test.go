@@ -95,10 +95,19 @@ func TestCloneOfANodeThatRanOnIsANewUploader(t *testing.T) {
 	checkCloneOfALostOriginal(t, identityInterval, fixtureDirectory)
 }
 
-// Nothing distinguishes this clone from the original after a crash.
+// Nothing distinguishes this clone from the original after a crash, but no peer or backup holds its removal.
 func TestCloneInTheSameLocationSparesAnOriginalThatIsCutOff(t *testing.T) {
-	knownbug.ExpectFailure(t, 19, "objects = 0, expected 1")
-	checkCloneOfALostOriginal(t, 0, fixtureDirectory)
+	synctest.Test(t, func(t *testing.T) {
+		server, fs := new(objecttest.Server), vfs.NewCrashableMem()
+		openObjectFixture(t, fs, server, 1).putAttachments("a", "a", "content")
+		clone := openObjectFixture(t, fs.CrashClone(vfs.CrashCloneCfg{}), server, 1)
+		require.NoError(t, clone.store.ConfirmBackup(clone.store.BeginBackup()))
+		clone.putAttachments("a", "a")
+		clone.countObjectsWithoutPeer()
+		time.Sleep(365 * 24 * time.Hour)
+		requireEqual(t, "objects", clone.countObjectsWithoutPeer(), 1)
+		requireEqual(t, "GetUncoveredCount", clone.store.bucket.GetUncoveredCount(), 1)
+	})
 }
 
 func TestTabletWithAlmostNoFreeSpaceRegainsSpace(t *testing.T) {

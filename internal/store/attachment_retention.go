@@ -16,20 +16,23 @@ import (
 	"github.com/portmere/coppice/internal/store/layout"
 )
 
-// AttachmentRetention is how long a server with on-demand nodes keeps content that a document has lost. An offline
-// edit on such a node may still refer to it, and a hub accepts that edit only with the content.
-const AttachmentRetention = 30 * 24 * time.Hour
+const (
+	// AttachmentRetention is how long a hub with on-demand nodes keeps content that a document has lost. An offline edit on
+	// such a node may still refer to it. It is the default lifetime of a token, so that node cannot have been offline for longer.
+	AttachmentRetention = 90 * 24 * time.Hour
+	// depotRetention only covers content that a hub has missed, which on-demand nodes download.
+	depotRetention = 30 * 24 * time.Hour
+)
+
+func (d *Database) getRetention() time.Duration {
+	if d.isHub() {
+		return AttachmentRetention
+	}
+	return depotRetention
+}
 
 // HasOnDemandNodes reports whether NoteOnDemandNodes was ever called.
 func (st *settingsStore) HasOnDemandNodes() bool { return st.settings.Load().HasOnDemandNodes }
-
-// NoteOnDemandNodes durably records that other nodes hold leaves of this database without their attachments.
-func (st *settingsStore) NoteOnDemandNodes() error {
-	return st.updateSettings(func(s *settings) error {
-		s.HasOnDemandNodes = true
-		return nil
-	})
-}
 
 // rollbackTimeKey holds the Unix time at which the database last recovered from a restore or an old disk, or was rebuilt without its latest settings.
 const rollbackTimeKey = "attachments/rollback-time"
@@ -74,27 +77,27 @@ func (t *transaction) replaceReference(c *change, sha [32]byte) {
 	if !d.isHub() {
 		// After a failed read, retaining is the safe choice.
 		length, _ := t.reader.readUpstreamMarker(sha, c.id)
-		t.batch.Delete(d.buildAttachmentKey(upstreamMarkerPrefix, sha, c.id))
+		t.batch.Delete(d.space.BuildAttachmentKey(layout.UpstreamMarkerPrefix, sha, c.id))
 		if length >= 0 || d.engine.store.options.Profile == ProfileTablet {
 			return
 		}
 	}
 	if d.mayHaveOnDemandNodes() && !isMissing {
-		t.batch.Set(d.buildAttachmentKey(retainedPrefix, sha, c.id), binary.AppendUvarint(nil, uint64(time.Now().Unix())))
+		t.batch.Set(d.space.BuildAttachmentKey(layout.RetainedPrefix, sha, c.id), binary.AppendUvarint(nil, uint64(time.Now().Unix())))
 	}
 }
 
 func (r *reader) isRetainedFor(sha [32]byte, id string) (bool, error) {
-	return r.containsKey(r.database.buildAttachmentKey(retainedPrefix, sha, id))
+	return r.containsKey(r.database.space.BuildAttachmentKey(layout.RetainedPrefix, sha, id))
 }
 
 func (r *reader) isRetained(sha [32]byte) (bool, error) {
-	return r.containsPrefix(r.database.buildAttachmentKey(retainedPrefix, sha, ""))
+	return layout.ContainsPrefix(layoutReader{r}, r.database.space.BuildAttachmentKey(layout.RetainedPrefix, sha, ""))
 }
 
 // openRetainedBlob returns ErrNotFound unless the blob is retained for id.
 func (d *Database) openRetainedBlob(id string, sha [32]byte) (*blob.Reader, error) {
-	if value, err := d.readDurableValue(d.buildAttachmentKey(retainedPrefix, sha, id)); value == nil {
+	if value, err := d.readDurableValue(d.space.BuildAttachmentKey(layout.RetainedPrefix, sha, id)); value == nil {
 		return nil, cmp.Or(err, ErrNotFound)
 	}
 	return d.openBlob(sha)
@@ -105,7 +108,7 @@ func (d *Database) reinstateRetainedObject(id string, sha [32]byte) error {
 	if !d.blobs.HasBucket() {
 		return nil
 	}
-	if value, err := d.readDurableValue(d.buildAttachmentKey(retainedPrefix, sha, id)); value == nil {
+	if value, err := d.readDurableValue(d.space.BuildAttachmentKey(layout.RetainedPrefix, sha, id)); value == nil {
 		return err
 	}
 	if err := d.blobs.ReinstateObject(sha); err != nil {
@@ -115,30 +118,27 @@ func (d *Database) reinstateRetainedObject(id string, sha [32]byte) error {
 }
 
 // recordFormerChannels notes the channels whose readers lose sight of an attachment of the modified document c, because
-// either leaves it. Their depots may still forward an offline edit with that attachment. next counts the new references.
+// either leaves it. Their depots may still forward an offline edit whose sender has omitted or lost that attachment.
+// next counts the new references.
 func (t *transaction) recordFormerChannels(c *change, next revtree.BlobCounts) {
 	d := t.database
-	if len(c.blobs.previous) == 0 || !d.mayHaveOnDemandNodes() || d.engine.store.options.Profile == ProfileTablet {
+	if len(c.blobs.previous) == 0 || d.engine.store.options.Profile == ProfileTablet {
 		return
 	}
 	current := c.state.CurrentChannels()
 	for channel, wasCurrent := range c.previous.Channels.All() {
 		hasLeft := !slices.Contains(current, string(channel))
 		for sha := range c.blobs.previous {
-			if wasCurrent && (hasLeft || next[sha] == 0) {
-				t.batch.Set(append(d.buildFormerChannelPrefix(sha, c.id), channel...), binary.AppendUvarint(nil, uint64(time.Now().Unix())))
+			if wasCurrent && (hasLeft && d.isHub() || (hasLeft || next[sha] == 0) && d.mayHaveOnDemandNodes()) {
+				t.batch.Set(append(d.space.BuildFormerChannelPrefix(sha, c.id), channel...), binary.AppendUvarint(nil, uint64(time.Now().Unix())))
 			}
 		}
 	}
 }
 
-func (d *Database) buildFormerChannelPrefix(sha [32]byte, id string) []byte {
-	return layout.AppendField(d.buildAttachmentKey(formerChannelPrefix, sha, ""), id)
-}
-
 // wasReadableWith reports whether id had the blob while it was in one of channels, within AttachmentRetention.
 func (r *reader) wasReadableWith(sha [32]byte, id string, channels layout.ChannelSet) (wasReadable bool, err error) {
-	prefix := r.database.buildFormerChannelPrefix(sha, id)
+	prefix := r.database.space.BuildFormerChannelPrefix(sha, id)
 	err = r.scan(kv.NewPrefixRange(prefix), func(key, _ []byte) error {
 		wasReadable = wasReadable || channels.Contains(key[len(prefix):])
 		return nil
@@ -146,11 +146,11 @@ func (r *reader) wasReadableWith(sha [32]byte, id string, channels layout.Channe
 	return wasReadable, err
 }
 
-// expireRetainedBlobs ends each retention after AttachmentRetention.
+// expireRetainedBlobs ends each retention after getRetention.
 func (d *Database) expireRetainedBlobs(ctx context.Context) error {
 	for _, prefix := range retentionPrefixes {
 		if err := d.scanAttachmentKeys(prefix, func(sha [32]byte, suffix string, seconds int64) error {
-			if time.Since(time.Unix(seconds, 0)) < AttachmentRetention {
+			if time.Since(time.Unix(seconds, 0)) < d.getRetention() {
 				return ctx.Err()
 			}
 			return d.endRetention(prefix, sha, suffix, seconds)
@@ -162,11 +162,11 @@ func (d *Database) expireRetainedBlobs(ctx context.Context) error {
 }
 
 // retentionPrefixes holds, in order, the prefixes of the keys that last for AttachmentRetention.
-var retentionPrefixes = []string{formerChannelPrefix, retainedPrefix}
+var retentionPrefixes = []string{layout.FormerChannelPrefix, layout.RetainedPrefix}
 
 // getRetentionID returns the document of a key that continues with suffix after its prefix and SHA-256.
 func getRetentionID(prefix, suffix string) string {
-	if prefix == retainedPrefix {
+	if prefix == layout.RetainedPrefix {
 		return suffix
 	}
 	decoder := binread.Decoder{Data: []byte(suffix)}
@@ -176,14 +176,14 @@ func getRetentionID(prefix, suffix string) string {
 // endRetention deletes a key that has the Unix time seconds. The document may have gained and lost the blob again since the caller's scan.
 func (d *Database) endRetention(prefix string, sha [32]byte, suffix string, seconds int64) error {
 	defer d.locks.unlock(d.locks.lock([]string{getRetentionID(prefix, suffix)}))
-	key := d.buildAttachmentKey(prefix, sha, suffix)
+	key := d.space.BuildAttachmentKey(prefix, sha, suffix)
 	value, err := d.readDurableValue(key)
 	if current, _ := binary.Uvarint(value); err != nil || int64(current) != seconds {
 		return err
 	}
 	return d.commitKeys(func(batch kv.Batch) {
 		batch.Delete(key)
-		if prefix == retainedPrefix {
+		if prefix == layout.RetainedPrefix {
 			d.blobIndex.setCandidate(batch, sha, d.blobIndex.newCandidate(time.Time{}))
 		}
 	})
@@ -200,7 +200,7 @@ type retainedFile struct {
 }
 
 func (d *Database) listRetainedFiles() (files []retainedFile, err error) {
-	err = d.scanAttachmentKeys(retainedPrefix, func(sha [32]byte, id string, seconds int64) error {
+	err = d.scanAttachmentKeys(layout.RetainedPrefix, func(sha [32]byte, id string, seconds int64) error {
 		if len(files) == 0 || files[len(files)-1].sha != sha {
 			files = append(files, retainedFile{database: d, sha: sha, secondsByID: map[string]int64{}})
 		}
@@ -243,10 +243,14 @@ func (s *Store) freeRetainedFiles(byteCount int64) error {
 	for _, file := range files[:max(lastIndex+1, len(files)/256)] {
 		s.options.Logger.Warn("freeing a removed attachment early, to make room for a new one", "database", file.database.name, "sha256", hex.EncodeToString(file.sha[:]))
 		for id, seconds := range file.secondsByID {
-			if err := file.database.endRetention(retainedPrefix, file.sha, id, seconds); err != nil {
+			if err := file.database.endRetention(layout.RetainedPrefix, file.sha, id, seconds); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+func (d *Database) retainsAttachments() bool {
+	return d.mayHaveOnDemandNodes() && d.engine.store.options.Profile != ProfileTablet
 }

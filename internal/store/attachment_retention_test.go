@@ -14,38 +14,48 @@ import (
 	"github.com/portmere/coppice/test/require"
 )
 
-// openRetainingHub returns a hub with a reserve of 16 MiB that retains three files of 1 MiB, oldest first.
-func openRetainingHub(t *testing.T) (hub *fixture, disk *disktest.FS, retained []revtree.Attachment) {
+// openRetainingServer returns a server with a reserve of 16 MiB that retains three files of 1 MiB, oldest first.
+func openRetainingServer(t *testing.T, profile Profile) (server *fixture, disk *disktest.FS, retained []revtree.Attachment) {
 	disk = disktest.NewFS(vfs.NewMem(), 64<<20)
-	hub = openFixture(t, Options{Directory: fixtureDirectory, FS: disk, Profile: ProfileServer})
-	require.NoError(t, hub.db.NoteOnDemandNodes())
+	server = openFixture(t, Options{Directory: fixtureDirectory, FS: disk, Profile: profile})
+	require.NoError(t, server.db.NoteOnDemandNodes())
 	for _, content := range buildMebibytes("abc") {
-		retained = append(retained, hub.putAttachments("order", "crew", content)...)
+		retained = append(retained, server.putAttachments("order", "crew", content)...)
 		time.Sleep(time.Minute)
 	}
-	hub.putAttachments("order", "crew")
+	server.putAttachments("order", "crew")
 	time.Sleep(time.Minute)
-	return hub, disk, retained
+	return server, disk, retained
 }
 
-func TestFullHubFreesOnlyTheOldestRetainedFiles(t *testing.T) {
+func TestFullDepotFreesOnlyTheOldestRetainedFiles(t *testing.T) {
 	bubbletest.Run(t, func(t *testing.T) {
-		hub, disk, retained := openRetainingHub(t)
+		server, disk, retained := openRetainingServer(t, ProfileDepot)
 		disk.Fill(20<<20 + 512<<10)
-		require.NoError(t, hub.PrepareDownloads("new", []revtree.Attachment{{Name: "photo", Length: 1 << 20}}))
+		require.NoError(t, server.PrepareDownloads("new", []revtree.Attachment{{Name: "photo", Length: 1 << 20}}))
 		time.Sleep(time.Minute)
-		hub.requireFiles(retained[1:]...)
+		server.requireFiles(retained[1:]...)
 	})
 }
 
-func TestFullHubKeepsRetainedFilesThatWouldMakeNoRoom(t *testing.T) {
+func TestFullDepotKeepsRetainedFilesThatWouldMakeNoRoom(t *testing.T) {
 	bubbletest.Run(t, func(t *testing.T) {
-		hub, disk, retained := openRetainingHub(t)
+		server, disk, retained := openRetainingServer(t, ProfileDepot)
 		disk.Fill(10 << 20)
-		_, _, err := hub.db.PutBlob(strings.NewReader("photo"))
+		_, _, err := server.db.PutBlob(strings.NewReader("photo"))
 		require.ErrorIs(t, err, ErrDiskFull)
 		time.Sleep(time.Minute)
 		disk.Free()
+		server.requireFiles(retained...)
+	})
+}
+
+func TestFullHubRefusesANewAttachmentInsteadOfFreeingRetainedOnes(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
+		hub, disk, retained := openRetainingServer(t, ProfileServer)
+		disk.Fill(20<<20 + 512<<10)
+		require.ErrorIs(t, hub.PrepareDownloads("new", []revtree.Attachment{{Name: "photo", Length: 1 << 20}}), ErrDiskFull)
+		time.Sleep(time.Minute)
 		hub.requireFiles(retained...)
 	})
 }

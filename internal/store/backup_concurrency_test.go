@@ -36,7 +36,7 @@ func TestBackupOutlastsTheDeletionOfADatabase(t *testing.T) {
 	requireEqual(t, "attachments after the backup", readDiskImage(t, f.options.FS).listPaths(blobDirectoryName), nil)
 
 	require.NoError(t, VerifyBackup(bytes.NewReader(archive.Bytes())))
-	for _, length := range []int{0, len(backupMagic), archive.Len() / 2, archive.Len() - 1} {
+	for _, length := range []int{0, bytes.IndexByte(archive.Bytes(), '\n') + 1, archive.Len() / 2, archive.Len() - 1} {
 		requireEqual(t, fmt.Sprint("the first ", length, " bytes verify"), VerifyBackup(bytes.NewReader(archive.Bytes()[:length])) == nil, false)
 	}
 }

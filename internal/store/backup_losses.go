@@ -1,21 +1,14 @@
 package store
 
 import (
-	"encoding/binary"
-	"fmt"
-	"io"
-	"math"
-
 	"github.com/portmere/coppice/internal/store/layout"
 )
 
 // A lost attachment fails a backup, which raises the alarm and records the reference. Once that alarm is
 // acknowledged, backups have a missing marker in place of the content. A failed write of a record only fails one more backup.
 
-const reportedLossPrefix = "attachments/reported/" // SHA-256, id -> 1
-
 func buildReportedLossKey(sha [32]byte, id string) string {
-	return reportedLossPrefix + string(sha[:]) + id
+	return layout.ReportedLossPrefix + string(sha[:]) + id
 }
 
 // recordReportedLosses follows the scrub of a failed backup, which has found damagedIDs. They may be hidden.
@@ -46,7 +39,7 @@ func (d *Database) recordReportedLosses(damagedIDs []string) {
 
 // forgetRepairedLosses lets a second loss of the same content fail a backup again.
 func (d *Database) forgetRepairedLosses() {
-	_ = d.scanAttachmentKeys(reportedLossPrefix, func(sha [32]byte, id string, _ int64) error {
+	_ = d.scanAttachmentKeys(layout.ReportedLossPrefix, func(sha [32]byte, id string, _ int64) error {
 		var isHidden bool // MayLackContent omits such a document, whose content no node is asked for.
 		if err := d.readLocked(id, func(_ *reader, pointer *layout.Header) error {
 			isHidden = pointer.IsHidden()
@@ -56,27 +49,4 @@ func (d *Database) forgetRepairedLosses() {
 		}
 		return d.PutMetadata(MetadataEntry{Key: buildReportedLossKey(sha, id)})
 	})
-}
-
-// writeAcknowledgedLoss writes missing markers in place of an absent blob, if each of its references is recorded and no alarm is raised.
-func (r *reader) writeAcknowledgedLoss(destination io.Writer, sha [32]byte, length int64) (isWritten bool, _ error) {
-	d := r.database
-	if d.engine.store.Damage() != nil || d.blobIndex.phase.Load() < phaseReferences || !d.blobs.IsAbsent(sha) {
-		return false, nil
-	}
-	ids, err := r.listReferences(sha, math.MaxInt)
-	if err != nil || len(ids) == 0 {
-		return false, err
-	}
-	var items []byte
-	for _, id := range ids {
-		if isReported, err := r.containsKey(d.buildAttachmentKey(reportedLossPrefix, sha, id)); !isReported {
-			return false, err
-		}
-		items = layout.AppendField(append(items, itemKey), d.buildAttachmentKey(missingMarkerPrefix, sha, id))
-		items = layout.AppendField(items, binary.AppendUvarint(nil, uint64(length)))
-	}
-	d.engine.store.options.Logger.Warn("the backup lacks a lost attachment", "database", d.name, "document", ids[0], "sha256", fmt.Sprintf("%x", sha))
-	_, err = destination.Write(items)
-	return true, err
 }

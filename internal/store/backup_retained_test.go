@@ -14,6 +14,7 @@ import (
 
 	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/layout"
 	"github.com/portmere/coppice/test/bubbletest"
 	"github.com/portmere/coppice/test/objecttest"
 	"github.com/portmere/coppice/test/require"
@@ -54,7 +55,7 @@ func TestBackupReportsRetainedObjectsThatTheBucketLacks(t *testing.T) {
 	requireEqual(t, "EventCount", hub.store.Damage().EventCount, len(photos))
 
 	server.UpdateObjects(func(objects map[string][]byte) { maps.Copy(objects, original) })
-	retentions, err := hub.ListRetentions([]byte(retainedPrefix))
+	retentions, err := hub.ListRetentions([]byte(layout.RetainedPrefix))
 	require.NoError(t, err)
 	requireEqual(t, "retentions after the return of the objects", len(retentions), len(photos))
 	hub.requireRetainedInBackup(t, photos)
@@ -122,7 +123,7 @@ func TestPageOfLostRetainedObjectsTakesBoundedTime(t *testing.T) {
 		server.UpdateObjects(func(objects map[string][]byte) { clear(objects) })
 		require.ErrorIs(t, hub.store.Backup(t.Context(), io.Discard), blob.ErrCorruption)
 
-		for afterKey, listedCount := []byte(retainedPrefix), 0; listedCount < len(contents); {
+		for afterKey, listedCount := []byte(layout.RetainedPrefix), 0; listedCount < len(contents); {
 			startTime := time.Now()
 			page, err := hub.ListRetentions(afterKey)
 			if duration := time.Since(startTime); err != nil || len(page) == 0 || duration > 30*time.Second {

@@ -16,6 +16,8 @@ import (
 const (
 	ballastFileName = "ballast"
 	minBallastBytes = 512 << 10
+	// commitBallastBytes is the part that only commits of documents release. It exceeds minFreeBytes.
+	commitBallastBytes = 128 << 10
 	// ballastDelay lets the commits that requested an adjustment finish.
 	ballastDelay = 100 * time.Millisecond
 	// minLogBallastBytes covers a log that a write in the reserve could flush anyway.
@@ -47,6 +49,15 @@ func (b *ballast) release() bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return b.size.Swap(0) > 0 && b.fs.Remove(b.path) == nil
+}
+
+// shrink replaces a larger ballast with one of size bytes, and reports whether it freed space.
+func (b *ballast) shrink(size int64) bool {
+	if b.size.Load() <= size || !b.release() {
+		return false
+	}
+	b.extend(size)
+	return true
 }
 
 // extend appends random bytes, which a file system cannot compress. After an error there is no ballast.

@@ -11,6 +11,7 @@ import (
 	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 const (
@@ -187,11 +188,11 @@ func (x *blobIndex) waitForCandidates() error {
 }
 
 func (p collectionPolicy) computeLeaseDelay(key leaseKey, l lease) time.Duration {
-	return min(key.getTimeout(), p.leaseTimeout) - time.Since(l.lastUse).Abs()
+	return min(key.getTimeout(l), p.leaseTimeout) - time.Since(l.lastUse).Abs()
 }
 
-// listDueBlobs also returns the delay until another candidate is due, or 0. The lease of a download
-// lasts too long for a timer: a later pass finds that it has expired.
+// listDueBlobs also returns the delay until another candidate is due, or 0. Unless it is superseded, the lease
+// of a download lasts too long for a timer: a later pass finds that it has expired.
 func (x *blobIndex) listDueBlobs(policy collectionPolicy) (due []dueBlob, nextDelay time.Duration) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
@@ -206,6 +207,11 @@ func (x *blobIndex) listDueBlobs(policy collectionPolicy) (due []dueBlob, nextDe
 		}
 		if delay > 0 && delay <= serveLeaseTimeout && (nextDelay == 0 || delay < nextDelay) {
 			nextDelay = delay
+		}
+	}
+	for key, l := range x.leases.entries {
+		if delay := policy.computeLeaseDelay(key, l); l.isSuperseded && delay > 0 && (nextDelay == 0 || delay < nextDelay) {
+			nextDelay = delay // A partial file has no candidate.
 		}
 	}
 	x.hasListedCandidates = true
@@ -263,7 +269,7 @@ func (x *blobIndex) commitRemovals(resolved []dueBlob, removedBytes map[[32]byte
 		var totalBytes int64
 		for sha, fileBytes := range removedBytes {
 			totalBytes += fileBytes
-			batch.Delete(x.database.space.AppendBlobKey(nil, sectionFile, sha[:]))
+			batch.Delete(x.database.space.AppendBlobKey(nil, layout.SectionFile, sha[:]))
 		}
 		x.addFileBytes(batch, -totalBytes)
 		for _, b := range resolved {
@@ -297,9 +303,12 @@ func (c *blobCollector) runMaintenance() {
 		}
 		ctx, cancel := d.closed.BindContext(context.Background())
 		// Until a recovery ends, a file without a reference may belong to a document that is about to return.
-		c.logFailure("indexing attachments failed", c.index.rebuild(ctx, c.index.phase.Load(), !d.NeedsRecovery()))
+		if err := c.index.rebuild(ctx, c.index.phase.Load(), !d.NeedsRecovery()); err != nil {
+			c.logFailure("indexing attachments failed", err)
+		} else {
+			c.logFailure("copying the references of attachments failed", d.updateReferenceSnapshot(ctx))
+		}
 		c.logFailure("expiring retained attachments failed", d.expireRetainedBlobs(ctx))
-		c.logFailure("applying pending revisions failed", d.reviewAllPendingRevisions(ctx))
 		c.logFailure("expiring staged content failed", d.staging.expireItems(ctx, stagedLifetime))
 		// The cost of a start or of a requested run must not grow with the unfinished transfers.
 		if time.Since(sweepTime).Abs() >= maintenanceInterval || d.staging.index.isEmpty() {

@@ -68,9 +68,8 @@ func (f *fixture) requireFiles(expected ...revtree.Attachment) {
 		expectedNames[fmt.Sprintf("%x", attachment.SHA256[:4])] = true
 	}
 	requireEqual(f.t, "blob files", actualNames, expectedNames)
-	referenceLog, err := f.db.getReferenceLogDirectory().ReadFile(referenceLogName)
-	require.NoError(f.t, err)
-	requireEqual(f.t, "AttachmentBytes", int64(f.db.AttachmentBytes()), disktest.MeasureBytes(f.options.FS, f.store.joinPath(blobDirectoryName))-int64(len(referenceLog)))
+	referenceBytes := max(0, f.db.measureReferenceFile(referenceLogName)) + max(0, f.db.measureReferenceFile(referenceSnapshotName))
+	requireEqual(f.t, "AttachmentBytes", int64(f.db.AttachmentBytes()), disktest.MeasureBytes(f.options.FS, f.store.joinPath(blobDirectoryName))-referenceBytes)
 }
 
 func (f *fixture) listAttachments() (attachments []revtree.Attachment) {
@@ -112,7 +111,7 @@ func TestBlobsOfWideDocumentAreCollected(t *testing.T) {
 
 func TestDroppedDocumentLeavesOnlyItsEvictionMarker(t *testing.T) {
 	bubbletest.Run(t, func(t *testing.T) {
-		hub := newFixture(t)
+		hub := newHub(t)
 		hub.putAttachments("a", "crew", "pixels")
 		tablet := newFixture(t)
 		require.NoError(t, errors.Join(tablet.db.SetSubscription([]string{"crew"}), tablet.db.SetRevsLimit(1)))
@@ -122,7 +121,6 @@ func TestDroppedDocumentLeavesOnlyItsEvictionMarker(t *testing.T) {
 		pending := hub.putAttachments("a", "crew", "complete", "partial")
 		downloadAttachment(t, hub.Handle, tablet.Handle, "a", pending[0], pending[0].Length)
 		downloadAttachment(t, hub.Handle, tablet.Handle, "a", pending[1], 3)
-		require.NoError(t, tablet.db.UpdateAttestations([]string{"a"}, true, func(string, [][]byte) [][]byte { return [][]byte{{1}} }))
 		require.NoError(t, tablet.db.WithAccess(crewAccess).StageBodies("a", []StagedBody{{Revision: parsePath(t, "9-a")[0], Body: []byte("{}")}}))
 
 		hub.put("a", "reassigned", "other")
@@ -176,7 +174,7 @@ func TestCrashAtEveryOperationLeavesNoGarbage(t *testing.T) {
 
 func TestBlobStaysUntilTheLossOfItsReferenceIsDurable(t *testing.T) {
 	bubbletest.Run(t, func(t *testing.T) {
-		hub, tablet := newFixture(t), newFixture(t)
+		hub, tablet := newHub(t), newFixture(t)
 		hub.putAttachments("a", "crew", "pixels")
 		syncDocument(t, hub.Handle, tablet.Handle, "a")
 		hub.put("a", "no attachment", "crew")

@@ -17,20 +17,8 @@ import (
 	"github.com/portmere/coppice/internal/store/layout"
 )
 
-// The keys of layout.KindBlob continue with a section. All of them can be rebuilt or done without, so a
-// repair drops the whole kind. See journal/attachment-collection.md.
-const (
-	sectionBytes     = 'b' // nothing -> the sum of sectionFile
-	sectionCandidate = 'c' // SHA-256 -> nothing
-	sectionFile      = 'f' // SHA-256 -> file size, and the Unix time in milliseconds at which it was stored
-	sectionLease     = 'l' // leaseKey -> lease
-	sectionPhase     = 'p' // nothing -> the last completed phase of the rebuild
-	sectionReference = 'r' // SHA-256, id -> nothing
-	sectionStale     = 's' // id -> nothing, for a document that may have stale references
-)
-
 func buildReferenceKey(space layout.Keyspace, sha [32]byte, id string) []byte {
-	return append(space.AppendBlobKey(make([]byte, 0, layout.KeyPrefixLength+1+len(sha)+len(id)), sectionReference, sha[:]), id...)
+	return append(space.AppendBlobKey(make([]byte, 0, layout.KeyPrefixLength+1+len(sha)+len(id)), layout.SectionReference, sha[:]), id...)
 }
 
 // A blobIndex records what keeps each blob of a database on disk. Its invariants:
@@ -44,9 +32,9 @@ type blobIndex struct {
 	database *Database
 	// locks serializes recordFile with the collection of the same blob.
 	locks lockTable
-	// fileBytes mirrors sectionBytes, and changes under the commit lock.
+	// fileBytes mirrors layout.SectionBytes, and changes under the commit lock.
 	fileBytes atomic.Int64
-	// phase mirrors sectionPhase. Invariant 1 holds from phaseReferences on, and 2 from phaseFiles.
+	// phase mirrors layout.SectionPhase. Invariant 1 holds from phaseReferences on, and 2 from phaseFiles.
 	phase atomic.Uint32
 	// collectedSequence is at least the sequence that deleted the last reference of any removed blob.
 	collectedSequence atomic.Uint64
@@ -75,15 +63,15 @@ type candidate struct {
 
 func (x *blobIndex) load(d *Database) error {
 	x.database, x.wake, x.candidates = d, make(chan struct{}, 1), make(map[[32]byte]*candidate)
-	for _, section := range []byte{sectionBytes, sectionCandidate, sectionLease, sectionPhase} {
+	for _, section := range []byte{layout.SectionBytes, layout.SectionCandidate, layout.SectionLease, layout.SectionPhase} {
 		if err := d.engine.Scan(kv.NewPrefixRange(d.space.AppendBlobKey(nil, section, nil)), func(key, value []byte) error {
 			number, _ := binary.Uvarint(value)
 			switch suffix := key[layout.KeyPrefixLength+1:]; section {
-			case sectionBytes:
+			case layout.SectionBytes:
 				x.fileBytes.Store(int64(number))
-			case sectionPhase:
+			case layout.SectionPhase:
 				x.phase.Store(uint32(number))
-			case sectionLease:
+			case layout.SectionLease:
 				x.leases.restore(suffix, value)
 			default:
 				var sha [32]byte
@@ -95,20 +83,20 @@ func (x *blobIndex) load(d *Database) error {
 			return err
 		}
 	}
-	return errors.Join(d.loadRollbackTime(), d.loadMissingMarkers())
+	return errors.Join(d.loadRollbackTime(), d.loadBackupState(), d.loadMissingMarkers(), d.loadUnuploadedMarkers())
 }
 
 // setPhase, setCandidate, deleteCandidate and addFileBytes require the commit lock, and that batch is applied.
 func (x *blobIndex) setPhase(batch kv.Batch, phase uint32) {
 	x.phase.Store(max(phase, x.phase.Load()))
-	batch.Set(x.database.space.AppendBlobKey(nil, sectionPhase, nil), []byte{byte(x.phase.Load())})
+	batch.Set(x.database.space.AppendBlobKey(nil, layout.SectionPhase, nil), []byte{byte(x.phase.Load())})
 }
 
 func (x *blobIndex) setCandidate(batch kv.Batch, sha [32]byte, c *candidate) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.candidates[sha] = c
-	batch.Set(x.database.space.AppendBlobKey(nil, sectionCandidate, sha[:]), nil)
+	batch.Set(x.database.space.AppendBlobKey(nil, layout.SectionCandidate, sha[:]), nil)
 	notify.Send(x.wake)
 }
 
@@ -117,13 +105,13 @@ func (x *blobIndex) deleteCandidate(batch kv.Batch, sha [32]byte) {
 	defer x.mutex.Unlock()
 	if x.candidates[sha] != nil {
 		delete(x.candidates, sha)
-		batch.Delete(x.database.space.AppendBlobKey(nil, sectionCandidate, sha[:]))
+		batch.Delete(x.database.space.AppendBlobKey(nil, layout.SectionCandidate, sha[:]))
 	}
 }
 
 func (x *blobIndex) addFileBytes(batch kv.Batch, delta int64) {
 	if delta != 0 {
-		batch.Set(x.database.space.AppendBlobKey(nil, sectionBytes, nil), binary.AppendUvarint(nil, uint64(x.fileBytes.Add(delta))))
+		batch.Set(x.database.space.AppendBlobKey(nil, layout.SectionBytes, nil), binary.AppendUvarint(nil, uint64(x.fileBytes.Add(delta))))
 	}
 }
 
@@ -145,7 +133,7 @@ func (x *blobIndex) recordFile(sha [32]byte, fileBytes int64, c *candidate) erro
 		return err
 	}
 	return d.commitKeys(func(batch kv.Batch) {
-		batch.Set(d.space.AppendBlobKey(nil, sectionFile, sha[:]), binary.AppendUvarint(binary.AppendUvarint(nil, uint64(fileBytes)), uint64(time.Now().UnixMilli())))
+		batch.Set(d.space.AppendBlobKey(nil, layout.SectionFile, sha[:]), binary.AppendUvarint(binary.AppendUvarint(nil, uint64(fileBytes)), uint64(time.Now().UnixMilli())))
 		x.addFileBytes(batch, fileBytes-recordedBytes)
 		if c != nil {
 			x.setCandidate(batch, sha, c)
@@ -155,7 +143,7 @@ func (x *blobIndex) recordFile(sha [32]byte, fileBytes int64, c *candidate) erro
 
 // readFileBytes returns 0 for a file that is not counted.
 func (r *reader) readFileBytes(sha [32]byte) (int64, error) {
-	value, err := r.readValue(r.database.space.AppendBlobKey(nil, sectionFile, sha[:]))
+	value, err := r.readValue(r.database.space.AppendBlobKey(nil, layout.SectionFile, sha[:]))
 	fileBytes, _ := binary.Uvarint(value)
 	return int64(fileBytes), err
 }
@@ -190,6 +178,8 @@ type blobChanges struct {
 	added, removed [][32]byte
 	// leftUpstream lists the attachments that need an upstream marker, if the document ends up with them.
 	leftUpstream []revtree.Attachment
+	// unuploaded is Incoming.UnuploadedBlobs of the merges from an upstream.
+	unuploaded [][32]byte
 	// missing lists the blobs of previous that had a missing marker, if any blob is removed.
 	missing [][32]byte
 }
@@ -223,7 +213,7 @@ func (t *transaction) writeReferences(c *change) {
 	t.recordFormerChannels(c, next)
 	t.writeUpstreamMarkers(c, next)
 	if c.hasUnknownReferences() {
-		t.batch.Set(space.AppendBlobKey(nil, sectionStale, []byte(c.id)), nil)
+		t.batch.Set(space.AppendBlobKey(nil, layout.SectionStale, []byte(c.id)), nil)
 	}
 }
 
@@ -255,6 +245,7 @@ func (x *blobIndex) applyChange(t *transaction, c *change) {
 	for _, sha := range c.blobs.added {
 		x.deleteCandidate(t.batch, sha)
 	}
+	t.writeUnuploadedMarkers(c)
 	if c.hasUnknownReferences() {
 		x.database.collector.requestMaintenance()
 	}
@@ -263,6 +254,9 @@ func (x *blobIndex) applyChange(t *transaction, c *change) {
 			keys := leases.selectKeys(leases.downloadsByDocument[c.id], c.endsLease)
 			if c.next.IsEvicted() {
 				keys = slices.AppendSeq(keys, maps.Keys(leases.servedByDocument[c.id]))
+			}
+			if leases.markSupersededDownloads(c) {
+				notify.Send(x.wake)
 			}
 			return keys
 		})...)

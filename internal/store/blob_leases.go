@@ -10,6 +10,7 @@ import (
 	"github.com/portmere/coppice/internal/binread"
 	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/notify"
+	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/kv"
 	"github.com/portmere/coppice/internal/store/layout"
 )
@@ -20,6 +21,10 @@ type lease struct {
 	lastUse time.Time
 	// isVerified is set once the holder of a download has shown that it has the content.
 	isVerified bool
+	// awaitedVersion, which is not stored, is that of the state that a download completes. isSuperseded tells that the document has
+	// reached it by another route, as after a failover, so that the holder has no reason to return.
+	awaitedVersion revtree.VersionVector
+	isSuperseded   bool
 }
 
 type leaseKind byte
@@ -55,15 +60,15 @@ func (k leaseKey) getPartial() blob.Partial {
 	return blob.Partial{Owner: k.name, SHA256: k.sha, Length: k.length}
 }
 
-func (k leaseKey) getTimeout() time.Duration {
-	if k.kind == leaseServe {
+func (k leaseKey) getTimeout(l lease) time.Duration {
+	if k.kind == leaseServe || l.isSuperseded {
 		return serveLeaseTimeout
 	}
 	return downloadLeaseTimeout
 }
 
 func (k leaseKey) encode(space layout.Keyspace) []byte {
-	key := append(space.AppendBlobKey(nil, sectionLease, k.sha[:]), byte(k.kind))
+	key := append(space.AppendBlobKey(nil, layout.SectionLease, k.sha[:]), byte(k.kind))
 	return binary.AppendUvarint(layout.AppendField(layout.AppendField(key, k.name), k.id), uint64(k.length))
 }
 
@@ -75,7 +80,7 @@ func (l lease) encode() []byte {
 	return value
 }
 
-// leaseTable mirrors the keys of sectionLease. blobIndex.mutex guards it, except for count.
+// leaseTable mirrors the keys of layout.SectionLease. blobIndex.mutex guards it, except for count.
 type leaseTable struct {
 	count   atomic.Int64
 	entries map[leaseKey]lease
@@ -146,13 +151,25 @@ func (c *change) endsLease(key leaseKey, _ lease) bool {
 	return c.next.IsEvicted() || c.mergedBy != nil && c.mergedBy.getNamespace() == key.name || slices.Contains(c.blobs.added, key.sha)
 }
 
+// markSupersededDownloads follows the modification of c. It reports whether a lease now expires earlier.
+func (t *leaseTable) markSupersededDownloads(c *change) (hasMarked bool) {
+	for key := range t.downloadsByDocument[c.id] {
+		if l := t.entries[key]; !l.isSuperseded && len(l.awaitedVersion) > 0 && c.state.VersionVector().Dominates(l.awaitedVersion) {
+			l.isSuperseded, hasMarked = true, true
+			t.entries[key] = l
+		}
+	}
+	return hasMarked
+}
+
 // renewLeases creates or renews leases. A verified one stays verified. If the disk is full, they last until the next open.
 func (x *blobIndex) renewLeases(keys []leaseKey, isVerified bool) {
 	now, renewed := time.Now(), make(map[leaseKey]lease)
 	x.mutex.Lock()
 	for _, key := range keys {
 		if previous := x.leases.entries[key]; now.Sub(previous.lastUse).Abs() >= leaseRenewalInterval || isVerified && !previous.isVerified {
-			renewed[key] = lease{lastUse: now, isVerified: isVerified || previous.isVerified}
+			previous.lastUse, previous.isVerified = now, isVerified || previous.isVerified
+			renewed[key] = previous
 			x.leases.set(key, renewed[key])
 		}
 	}

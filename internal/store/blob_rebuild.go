@@ -11,6 +11,7 @@ import (
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/kv"
 	"github.com/portmere/coppice/internal/store/layout"
+	"github.com/portmere/coppice/internal/store/repair"
 )
 
 // The phases of rebuilding a blobIndex. A directory of format 1 and a repaired one have completed none.
@@ -92,13 +93,13 @@ func (x *blobIndex) deleteStaleReferences(ctx context.Context) error {
 		return err
 	}
 	isStale := make(map[string]bool)
-	if err := d.scanPaged(kv.NewPrefixRange(d.space.AppendBlobKey(nil, sectionStale, nil)), func(key, _ []byte) error {
+	if err := d.scanPaged(kv.NewPrefixRange(d.space.AppendBlobKey(nil, layout.SectionStale, nil)), func(key, _ []byte) error {
 		isStale[string(key[layout.KeyPrefixLength+1:])] = true
 		return nil
 	}); err != nil || len(isStale) == 0 {
 		return err
 	}
-	prefix := d.space.AppendBlobKey(nil, sectionReference, nil)
+	prefix := d.space.AppendBlobKey(nil, layout.SectionReference, nil)
 	if err := d.scanPaged(kv.NewPrefixRange(prefix), func(key, _ []byte) error {
 		var sha [32]byte
 		id := key[len(prefix)+copy(sha[:], key[len(prefix):]):]
@@ -119,7 +120,7 @@ func (x *blobIndex) deleteStaleReferences(ctx context.Context) error {
 	}
 	return d.commitKeys(func(batch kv.Batch) {
 		for id := range isStale {
-			batch.Delete(d.space.AppendBlobKey(nil, sectionStale, []byte(id)))
+			batch.Delete(d.space.AppendBlobKey(nil, layout.SectionStale, []byte(id)))
 		}
 	})
 }
@@ -128,7 +129,7 @@ func (x *blobIndex) deleteStaleReferences(ctx context.Context) error {
 // After a repair, a server that may have on-demand nodes retains it instead.
 func (x *blobIndex) addMissingCandidates(ctx context.Context) error {
 	d := x.database
-	prefix := d.space.AppendBlobKey(nil, sectionFile, nil)
+	prefix := d.space.AppendBlobKey(nil, layout.SectionFile, nil)
 	if err := d.scanPaged(kv.NewPrefixRange(prefix), func(key, _ []byte) error {
 		var sha [32]byte
 		copy(sha[:], key[len(prefix):])
@@ -141,7 +142,7 @@ func (x *blobIndex) addMissingCandidates(ctx context.Context) error {
 			switch {
 			case x.findCandidate(sha) != nil:
 			case isRetained:
-				batch.Set(d.buildAttachmentKey(retainedPrefix, sha, unknownRetentionID), binary.AppendUvarint(nil, uint64(time.Now().Unix())))
+				batch.Set(d.space.BuildAttachmentKey(layout.RetainedPrefix, sha, repair.UnknownRetentionID), binary.AppendUvarint(nil, uint64(time.Now().Unix())))
 			default:
 				x.setCandidate(batch, sha, x.newCandidate(time.Time{}))
 			}
@@ -186,7 +187,7 @@ func (r *reader) checkReferences(id string, state *revtree.State) error {
 		if exists {
 			continue
 		}
-		if isIndexed, err := r.containsKey(r.database.space.AppendBlobKey(nil, sectionPhase, nil)); !isIndexed {
+		if isIndexed, err := r.containsKey(r.database.space.AppendBlobKey(nil, layout.SectionPhase, nil)); !isIndexed {
 			return err
 		}
 		return fmt.Errorf("the blob index has no reference to attachment %x", sha)

@@ -52,7 +52,7 @@ func TestBlobsOfCorruptDocumentStayUntilItIsReplaced(t *testing.T) {
 	for name, reopen := range map[string]func(*fixture){"indexed": (*fixture).reopen, "not indexed": (*fixture).reopenWithoutBlobIndex} {
 		t.Run(name, func(t *testing.T) {
 			bubbletest.Run(t, func(t *testing.T) {
-				hub, tablet := newFixture(t), newFixture(t)
+				hub, tablet := newHub(t), newFixture(t)
 				old := hub.putAttachments("a", "crew", "old")
 				syncDocument(t, hub.Handle, tablet.Handle, "a")
 				tablet.damageRecord("a")

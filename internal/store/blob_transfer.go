@@ -25,7 +25,6 @@ func (h *Handle) buildDownloadKey(id string, attachment *revtree.Attachment) lea
 // mayReferToBlob reports whether h has sent the content of a blob, or may read a document that has it.
 // For h, every other blob is absent: knowing a digest must neither grant the content nor show that it is stored.
 func (h *Handle) mayReferToBlob(r *reader, sha [32]byte) (bool, error) {
-	h = cmp.Or(h.current, h) // Former grants allow no read.
 	if h.access.ReadAll {
 		return true, nil
 	}
@@ -34,7 +33,7 @@ func (h *Handle) mayReferToBlob(r *reader, sha [32]byte) (bool, error) {
 	}
 	ids, err := r.listReferences(sha, maxSearchedReferences)
 	for _, id := range ids {
-		if isMissing, err := r.containsKey(h.database.buildAttachmentKey(missingMarkerPrefix, sha, id)); err != nil {
+		if isMissing, err := r.containsKey(h.database.space.BuildAttachmentKey(layout.MissingMarkerPrefix, sha, id)); err != nil {
 			return false, err
 		} else if isMissing {
 			continue
@@ -50,7 +49,7 @@ func (h *Handle) hasSentBlob(sha [32]byte) bool {
 	x, holder := &h.database.blobIndex, leaseHolder{leaseDownload, h.getNamespace()}
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	return x.leases.containsLease(sha, func(key leaseKey, l lease) bool { return key.leaseHolder == holder && l.isVerified })
+	return h.replay.blobs[sha] || x.leases.containsLease(sha, func(key leaseKey, l lease) bool { return key.leaseHolder == holder && l.isVerified })
 }
 
 // hasSentBlobFor is hasSentBlob for content that h has sent as that of id.
@@ -58,7 +57,7 @@ func (h *Handle) hasSentBlobFor(id string, attachment *revtree.Attachment) bool 
 	x := &h.database.blobIndex
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	return x.leases.entries[cmp.Or(h.current, h).buildDownloadKey(id, attachment)].isVerified
+	return h.replay.blobs[attachment.SHA256] || x.leases.entries[h.buildDownloadKey(id, attachment)].isVerified
 }
 
 // mayReferToAttachment is mayReferToBlob for an attachment of id.
@@ -124,7 +123,14 @@ func (h *Handle) PrepareDownloads(id string, missing []revtree.Attachment) error
 	return err
 }
 
-// CheckDownloadSpace returns ErrDiskFull, with the name of the largest, unless all of attachments fit.
+// ErrAttachmentSpace accompanies an ErrDiskFull that concerns only the attachments of a document.
+var ErrAttachmentSpace = errors.New("the attachments do not fit")
+
+type attachmentSpaceError struct{ error }
+
+func (e attachmentSpaceError) Unwrap() []error { return []error{e.error, ErrAttachmentSpace} }
+
+// CheckDownloadSpace returns ErrDiskFull and ErrAttachmentSpace, with the name of the largest, unless all of attachments fit.
 func (h *Handle) CheckDownloadSpace(attachments []revtree.Attachment) error {
 	if len(attachments) == 0 {
 		return nil
@@ -143,6 +149,9 @@ func (h *Handle) CheckDownloadSpace(attachments []revtree.Attachment) error {
 		return nil
 	}
 	largest := slices.MaxFunc(attachments, func(a, b revtree.Attachment) int { return cmp.Compare(a.Length, b.Length) })
+	if errors.Is(err, ErrDiskFull) {
+		err = attachmentSpaceError{err}
+	}
 	if len(attachments) > 1 {
 		return fmt.Errorf("attachment %.200q of %d bytes and %d more do not fit: %w", largest.Name, largest.Length, len(attachments)-1, err)
 	}
@@ -190,6 +199,17 @@ func (x *blobIndex) hasLease(key leaseKey) bool {
 	defer x.mutex.Unlock()
 	_, exists := x.leases.entries[key]
 	return exists
+}
+
+// SetAwaitedVersion follows ResumeDownload. Once the document id covers version, that download lasts serveLeaseTimeout from its last start.
+func (h *Handle) SetAwaitedVersion(id string, attachment revtree.Attachment, version revtree.VersionVector) {
+	x, key := &h.database.blobIndex, h.buildDownloadKey(id, &attachment)
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if l, isLeased := x.leases.entries[key]; isLeased {
+		l.awaitedVersion, l.isSuperseded = version, false
+		x.leases.set(key, l)
+	}
 }
 
 // ReleaseDownloads frees what h has downloaded for id, once no Merge is to use it.

@@ -61,7 +61,7 @@ func serveAttachment(h *Handle, peer, id string, attachment revtree.Attachment) 
 
 func TestDownloadsSurviveRestartsUntilTheirLeaseExpires(t *testing.T) {
 	bubbletest.Run(t, func(t *testing.T) {
-		hub, tablet := newFixture(t), newFixture(t)
+		hub, tablet := newHub(t), newFixture(t)
 		photos := hub.putAttachments("a", "crew", "complete", "partial")
 		downloadAttachment(t, hub.Handle, tablet.Handle, "a", photos[0], photos[0].Length)
 		downloadAttachment(t, hub.Handle, tablet.Handle, "a", photos[1], 3)
@@ -81,7 +81,7 @@ func TestDownloadsSurviveRestartsUntilTheirLeaseExpires(t *testing.T) {
 
 func TestPartialDownloadOfReplacedAttachmentIsDiscarded(t *testing.T) {
 	bubbletest.Run(t, func(t *testing.T) {
-		hub, tablet := newFixture(t), newFixture(t)
+		hub, tablet := newHub(t), newFixture(t)
 		downloadAttachment(t, hub.Handle, tablet.Handle, "a", hub.putAttachments("a", "crew", "first")[0], 3)
 		second := hub.putAttachments("a", "crew", "second")
 		require.NoError(t, tablet.PrepareDownloads("a", second))
@@ -98,6 +98,31 @@ func TestPartialDownloadOfReplacedAttachmentIsDiscarded(t *testing.T) {
 	})
 }
 
+func TestAbandonedDownloadsEndOnceTheirEditHasArrivedByAnotherRoute(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
+		source, hub := newHub(t), newHub(t)
+		source.put("a", "created", "crew")
+		syncDocument(t, source.Handle, hub.Handle, "a")
+		photos, uploader := source.putAttachments("a", "crew", "complete", "partial"), hub.db.WithAccess(crewAccess)
+		version := copyDocument(t, source.Handle, uploader, "a", false).VersionVector
+		for index, endOffset := range []int64{photos[0].Length, 3} {
+			downloadAttachment(t, source.Handle, uploader, "a", photos[index], endOffset)
+			uploader.SetAwaitedVersion("a", photos[index], version)
+		}
+		hub.put("a", "a concurrent edit", "crew")
+		time.Sleep(2 * serveLeaseTimeout)
+		hub.requireFiles(photos[0])
+		requireEqual(t, "resumed offset", downloadAttachment(t, source.Handle, uploader, "a", photos[1], 4), 3)
+
+		source.put("a", "no attachment", "crew")
+		syncDocument(t, source.Handle, hub.Handle, "a")
+		time.Sleep(serveLeaseTimeout)
+		waitForCollection()
+		hub.requireFiles()
+		requireEqual(t, "AttachmentBytes", hub.db.AttachmentBytes(), 0)
+	})
+}
+
 func TestSupersededStateIsServedWhileAPeerFetchesIt(t *testing.T) {
 	for name, endLease := range map[string]func(*fixture){
 		"release": func(f *fixture) { f.ReleaseServedAttachments("slow") },
@@ -105,7 +130,7 @@ func TestSupersededStateIsServedWhileAPeerFetchesIt(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			bubbletest.Run(t, func(t *testing.T) {
-				hub := newFixture(t)
+				hub := newHub(t)
 				photos := hub.putAttachments("a", "crew", "first", "second")
 				hub.put("a", "no attachment", "crew")
 				require.NoError(t, serveAttachment(hub.Handle, "slow", "a", photos[0]))
@@ -125,7 +150,7 @@ func TestSupersededStateIsServedWhileAPeerFetchesIt(t *testing.T) {
 }
 
 func TestNewHolderCannotFetchAttachmentOfFormerCrew(t *testing.T) {
-	hub := newFixture(t)
+	hub := newHub(t)
 	secret := hub.putAttachments("a", "foreign", "gate code")
 	hub.put("a", "reassigned", "crew")
 	require.ErrorIs(t, serveAttachment(hub.db.WithAccess(crewAccess), "tablet", "a", secret[0]), ErrNotFound)
@@ -151,7 +176,7 @@ func TestDigestNeitherGrantsNorRevealsForeignContent(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			hub := newFixture(t)
+			hub := newHub(t)
 			storeContent(hub)
 			crew := hub.db.WithAccess(crewAccess)
 			for range 2 {
@@ -175,7 +200,7 @@ func TestDigestNeitherGrantsNorRevealsForeignContent(t *testing.T) {
 }
 
 func TestReadableContentIsNotSentAgain(t *testing.T) {
-	hub, tablet := newFixture(t), newFixture(t)
+	hub, tablet := newHub(t), newFixture(t)
 	hub.putAttachments("a", "crew", "pixels")
 	syncDocument(t, hub.Handle, tablet.Handle, "a")
 	for _, id := range []string{"a", "copy"} {

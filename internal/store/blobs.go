@@ -46,9 +46,6 @@ func (s *Store) closeBlobs() {
 		blobs.Close(ErrClosed)
 	}
 	s.waitForAbandonedFiles()
-	if s.bucket != nil {
-		_ = s.bucket.UnbindDirectory() // A failure only delays the deletion of objects.
-	}
 }
 
 // removeBlobs requires catalogSemaphore.

@@ -8,13 +8,13 @@ import (
 
 // A tablet that has changed from "crew" to "other" brings a tombstone to a hub that lacks the document.
 func TestCarriedTombstoneGivesTheNewCrewNothing(t *testing.T) {
-	for body, expected := range map[string]error{`{"note":"only for crew"}`: ErrForbidden, "{}": nil} {
+	for _, body := range []string{`{"note":"only for crew"}`, "{}"} {
 		first, second := newServerFixture(t, ProfileServer), newServerFixture(t, ProfileServer)
 		first.put("a", "1", "crew")
 		editor := newSubscriber(t, first, "crew")
 		first.apply(Edit{ID: "a", Parent: first.getLeaves("a")[0], Deleted: true, Body: []byte(body)})
 		carrier := newSubscriber(t, first, "crew")
-		require.ErrorIs(t, copyDocument(t, carrier.Handle, second.db.WithAccess(buildCrewAccess("other")), "a", false).Err, expected)
+		require.ErrorIs(t, copyDocument(t, carrier.Handle, second.db.WithAccess(buildCrewAccess("other")), "a", false).Err, ErrForbidden)
 
 		// Each hub merges the state that the other had during the partition.
 		transfer := readTransfer(t, second.Handle, TransferRequest{ID: "a"}, nil)
@@ -31,23 +31,4 @@ func TestCarriedTombstoneGivesTheNewCrewNothing(t *testing.T) {
 			hub.requireCurrentChannels("a", "crew")
 		}
 	}
-}
-
-// The hub keeps the substitute channel of a mistyped document against a depot's two creations of its id.
-func TestDepotFollowsAHubThatKeepsASubstituteChannel(t *testing.T) {
-	hub, depot, author, creator := newServerFixture(t, ProfileServer), newDepot(t), newFixture(t), newFixture(t)
-	author.apply(Edit{ID: "a", Parent: author.put("a", "1", "typo"), Deleted: true})
-	require.NoError(t, copyDocument(t, author.Handle, hub.db.WithAccess(buildCrewAccess("crew")), "a", false).Err)
-	depot.put("a", "first", "crew", "other")
-	creator.put("a", "second", "third")
-	require.NoError(t, copyDocument(t, creator.Handle, depot.Handle, "a", false).Err)
-	server := hub.db.WithAccess(Access{Name: "depot", ReadAll: true, WriteAll: true, Tier: TierDepot})
-	for range 2 {
-		require.NoError(t, copyDocument(t, depot.Handle, server, "a", false).Err)
-		require.NoError(t, copyDocument(t, server, depot.Handle, "a", true).Err)
-	}
-	requireEqual(t, "version vector of the depot", depot.getVersionVector("a"), hub.getVersionVector("a"))
-	hub.requireCurrentChannels("a", "crew")
-	_, err := writeEdit(hub.db.WithAccess(buildCrewAccess("crew")), newEdit("a", hub.getLeaves("a")[0], "edit", "crew"))
-	require.NoError(t, err)
 }

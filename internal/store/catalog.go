@@ -37,7 +37,7 @@ func (s *Store) loadCatalogSnapshot(readOnlyCause error) (*catalogSnapshot, erro
 				continue
 			}
 			g.databases[name].collector.start()
-			g.databases[name].indexes.builder.requestPass()
+			g.databases[name].indexes.RequestPass()
 			go g.databases[name].maintainOlderFormats()
 		}
 	}

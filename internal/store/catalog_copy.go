@@ -39,11 +39,6 @@ type databaseCopy struct {
 	Metadata map[string][]byte `json:"metadata"`
 }
 
-func (c *catalogCopy) isDeleted(space layout.Keyspace) bool {
-	_, isListed := c.Databases[space]
-	return !isListed && space != layout.Catalog && space < c.NextKeyspace
-}
-
 // readCatalogCopy returns an empty copy if the file is absent or damaged.
 func (s *Store) readCatalogCopy() (stored catalogCopy, isIntact bool, err error) {
 	sealed, err := s.getDataDirectory().ReadFile(catalogFileName)

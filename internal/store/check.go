@@ -14,6 +14,7 @@ import (
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/kv"
 	"github.com/portmere/coppice/internal/store/layout"
+	"github.com/portmere/coppice/internal/store/queries"
 )
 
 // maxProblemCount bounds Report.Problems.
@@ -64,7 +65,7 @@ func (s *Store) checkInvariants(onDamagedDocument func(d *Database, id string)) 
 type checker struct {
 	*reader
 	report            *Report
-	indexes           *indexChecker
+	indexes           *queries.Checker
 	blobs             map[[32]byte]struct{}
 	counters          layout.Counters
 	onDamagedDocument func(d *Database, id string)
@@ -85,10 +86,10 @@ func (c *checker) addProblem(subject string, err error) {
 func (c *checker) checkDatabase() {
 	space := c.database.space
 	var err error
-	c.indexes, err = c.newIndexChecker()
+	c.indexes, err = queries.NewChecker(newQueryReader(c.reader))
 	c.addProblem("query indexes", err)
 	c.addProblem("pointers", c.checkDocuments())
-	c.addProblem("query indexes", c.indexes.checkCounts())
+	c.addProblem("query indexes", c.indexes.CheckCounts())
 	c.addProblem("codebooks", c.checkCodebooks())
 
 	var keyCounts [256]int
@@ -134,6 +135,8 @@ func (c *checker) checkDocuments() error {
 	}
 	var group []pointer
 	var groupBytes int64
+	ownShard, shardError := c.database.ReadStoredShard()
+	c.addProblem("shard count", shardError)
 	checkGroup := func() {
 		slices.SortFunc(group, func(a, b pointer) int {
 			return cmp.Or(cmp.Compare(a.localityKey, b.localityKey), cmp.Compare(a.sequence, b.sequence))
@@ -143,6 +146,7 @@ func (c *checker) checkDocuments() error {
 			decoder := binread.Decoder{Data: p.encoded}
 			id := string(decoder.ReadField())
 			h.ReadPointer(&decoder)
+			c.addProblem("shard", checkShard(ownShard, id))
 			if err := c.checkDocument(id, h); err != nil {
 				c.addProblem(fmt.Sprintf("document %q", id), err)
 				c.onDamagedDocument(c.database, id)
@@ -210,7 +214,10 @@ func (c *checker) checkChannel(id string, h *layout.Header, channel []byte, isCu
 	if len(stored.Channels) > layout.MaxEntryChannelBytes && bytes.Equal(stored.Channels, h.Channels) {
 		value = stored.AppendEntry(nil, string(storedID), origin, false) // format version 1 lists any number of channels
 	}
-	if err != nil || !bytes.Equal(value, h.AppendEntry(nil, id, origin, isCurrent)) {
+	// A rewrite of the record clears the retired flags, which mean nothing, and keeps the entries.
+	expected := *h
+	expected.Flags = h.Flags&^layout.RetiredFlags | stored.Flags&layout.RetiredFlags
+	if err != nil || !bytes.Equal(value, expected.AppendEntry(nil, id, origin, isCurrent)) {
 		return fmt.Errorf("entry of channel %q at sequence %d is missing or differs from the pointer", channel, h.Sequence)
 	}
 	return nil
@@ -224,7 +231,7 @@ func (c *checker) checkState(id string, h *layout.Header) error {
 	if err := state.Validate(); err != nil {
 		return err
 	}
-	expected := buildHeader(state, revtree.UnionChannels(state.ChannelHistory(), h.Channels.GetHistory()))
+	expected := layout.BuildHeader(state, h.Channels.GetHistory())
 	if c.hasStaleHeaders {
 		expected.Channels, expected.LocalityKey = h.Channels, h.Channels.ComputeLocalityKey()
 		if state.LiveLeafCount() == 1 { // an earlier release does not list a delete conflict
@@ -248,7 +255,7 @@ func (c *checker) checkState(id string, h *layout.Header) error {
 			return fmt.Errorf("revision %s: %w", leaf.ID, err)
 		}
 	}
-	c.addProblem("query indexes", c.indexes.checkEntries(id, h, state))
+	c.addProblem("query indexes", c.indexes.CheckEntries(id, h, state))
 	return nil
 }
 

@@ -229,3 +229,18 @@ func (c *codebookStore) listUnusedCodebooks(ctx context.Context) ([]codebookKey,
 	})
 	return slices.DeleteFunc(keys, func(key codebookKey) bool { return usedIDs[key.id] }), err
 }
+
+// buildPlainRecord verifies the checksum of a record, and returns an equivalent that needs no codebook.
+func (r *reader) buildPlainRecord(value []byte) ([]byte, error) {
+	stored, err := layout.DecodeRecord(value)
+	if _, isCompressed := findCodebookID(&stored); err != nil || !isCompressed {
+		return value, err
+	}
+	head := value[:len(value)-len(stored.Payload)]
+	if err := r.expandRecord(&stored); err != nil {
+		return nil, err
+	}
+	value = slices.Concat(head, stored.Payload)
+	layout.SealChecksum(value)
+	return value, nil
+}

@@ -3,9 +3,11 @@ package store
 import (
 	"slices"
 
+	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/store/kv"
 	"github.com/portmere/coppice/internal/store/layout"
+	"github.com/portmere/coppice/internal/store/queries"
 )
 
 // commit encodes the changed documents, then assigns their sequences and applies them in one batch.
@@ -15,15 +17,28 @@ func (t *transaction) commit(point *durabilityPoint) error {
 	defer recordBuffers.Put(buffer)
 	*buffer = slices.Grow((*buffer)[:0], t.estimatedBytes)
 	hasOtherKeys := !t.batch.Empty()
-	indexes := indexUpdate{transaction: t}
-	defer d.lockIndexes(1)()
+	indexes, hasDesignChange := queries.Update{Indexes: d.indexes, Reader: newQueryReader(t.reader), Batch: t.batch}, false
+	defer d.indexes.LockShared()()
+	if d.IsSealed() {
+		return ErrSealed
+	}
 	hasWork, subscription := hasOtherKeys, *d.subscription.Load()
 	for index := range t.changes {
 		c := &t.changes[index]
 		c.next = c.previous
 		if c.isModified || c.isRewritten {
-			c.buildNextHeader(subscription)
-			err := indexes.addChange(c)
+			if err := checkShard(d.partitioning.ownShard, c.id); err != nil {
+				return err
+			}
+			d.updateRegister(c)
+			c.buildNextHeader(subscription != nil || d.isTablet())
+			hasDesignChange = hasDesignChange || document.IsDesignID(c.id)
+			var err error
+			if c.isModified { // This precedes encode, which releases the bodies of a wide state.
+				err = indexes.AddChange(queries.Change{
+					ID: c.id, Previous: &c.previous, Next: &c.next, PreviousWinner: &c.previousWinner, NextState: c.state, LoadError: c.loadError,
+				})
+			}
 			if err == nil {
 				*buffer, err = t.encode(*buffer, c)
 			}
@@ -46,7 +61,10 @@ func (t *transaction) commit(point *durabilityPoint) error {
 	}
 	point.commitIndex = commitIndex
 	t.logReferences()
-	if indexes.needsBuilder {
+	t.updatePendingIndex()
+	t.noteReassignments()
+	t.finishHistory()
+	if hasDesignChange || indexes.HasObsoleteEntries {
 		d.noteDefinitionChange()
 	}
 	// A document that was updated by itself is likely to be used again. Bulk loads would only evict.
@@ -83,6 +101,7 @@ func (t *transaction) apply() (uint64, error) {
 	w := newIndexWriter(d.space)
 	defer w.release()
 	t.prepareKeys(w)
+	t.batch.Reserve(w.estimateBytes())
 	t.prepareRecentChanges()
 	notify.Send(d.engine.ballastWake)
 	return d.engine.Apply(kv.Commit{Batch: t.batch, Prepare: func(commitIndex uint64) (kv.Publisher, error) { return t.assignSequences(w, commitIndex) }})
@@ -105,6 +124,9 @@ func (t *transaction) assignSequences(w *indexWriter, commitIndex uint64) (kv.Pu
 			c.next.Sequence = resolveSequence(c.next.Sequence, d.feed.applied.Sequence)
 			update.addChange(&c.previous, &c.next)
 			d.blobIndex.applyChange(t, c)
+			if c.hasOwnEdit {
+				d.feed.ownEditSequence.Store(c.next.Sequence)
+			}
 		}
 		if c.record != nil {
 			d.engine.recent.applyChange(d.space, c)
@@ -113,6 +135,7 @@ func (t *transaction) assignSequences(w *indexWriter, commitIndex uint64) (kv.Pu
 			d.setRefetch(t.batch, c.id, c.computeMarker(d.refetches.find(c.id), subscription))
 		}
 	}
+	t.appendHistoryLog()
 	w.flush(t.batch, d.feed.applied.Sequence)
 	if len(update.channels) == 0 {
 		return nil, nil

@@ -19,7 +19,7 @@ type compactor struct {
 }
 
 // Compact reclaims space while the database stays online. It prunes documents to a lowered
-// revs_limit and losing tombstones to their forks, expires staged bodies, removes unreferenced blobs and rewrites the tables at a
+// revs_limit and losing tombstones to their forks, expires staged bodies and history, removes unreferenced blobs and rewrites the tables at a
 // limited rate. Concurrent calls run one after another.
 func (d *Database) Compact(ctx context.Context) error {
 	select {
@@ -30,7 +30,7 @@ func (d *Database) Compact(ctx context.Context) error {
 	}
 	ctx, cancel := d.closed.BindContext(ctx)
 	defer cancel()
-	for _, step := range []func(context.Context) error{d.expireRetainedBlobs, d.compactor.collectBlobs, d.compactObjects, d.codebooks.scrubCodebooks, d.staging.expireAll, d.compactor.pruneDocuments, d.dropForks} {
+	for _, step := range []func(context.Context) error{d.expireRetainedBlobs, d.compactor.collectBlobs, d.compactObjects, d.codebooks.scrubCodebooks, d.staging.expireAll, d.compactor.pruneDocuments, d.dropForks, d.ExpireHistory} {
 		// A full disk refuses the small writes of one step, but the other steps can still free space.
 		if err := step(ctx); ctx.Err() != nil {
 			return context.Cause(ctx)
@@ -38,7 +38,8 @@ func (d *Database) Compact(ctx context.Context) error {
 			return err
 		}
 	}
-	err := d.compactor.compactTables(ctx, false)
+	// A subscriber drops documents, and the keys that delete them are too small to make a table worth rewriting.
+	err := d.compactor.compactTables(ctx, d.Subscription() != nil)
 	return cmp.Or(context.Cause(ctx), err)
 }
 

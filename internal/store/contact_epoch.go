@@ -14,12 +14,7 @@ const contactEpochKey = "contact-epoch"
 // NoteContact records that a source has seen the current epoch. It causes no fsync.
 func (d *Database) NoteContact() error {
 	value := binary.BigEndian.AppendUint64(nil, d.CurrentEpoch().ID)
-	if err := d.acquire(); err != nil {
-		return err
-	}
-	stored, err := d.engine.GetValue(d.space.AppendKey(nil, layout.KindMetadata, contactEpochKey)) // GetMetadata would wait for an fsync.
-	d.engine.Release()
-	if err != nil || bytes.Equal(stored, value) {
+	if stored, err := d.GetMetadata(contactEpochKey); err != nil || bytes.Equal(stored, value) {
 		return err
 	}
 	return d.PutMetadataLazily(MetadataEntry{Key: contactEpochKey, Value: value})

@@ -39,8 +39,11 @@ func modifyFile(t *testing.T, fs vfs.FS, path string, fraction float64) {
 
 func (f *fixture) getPointer(id string) layout.Header {
 	f.t.Helper()
-	h, err := f.db.engine.getHeader(f.db.space, id)
-	require.NoError(f.t, err)
+	var h layout.Header
+	require.NoError(f.t, f.db.read(func(r *reader) (err error) {
+		h, err = r.readHeader(id)
+		return err
+	}))
 	return h
 }
 

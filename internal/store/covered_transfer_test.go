@@ -3,15 +3,18 @@ package store
 import (
 	"testing"
 
+	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/test/require"
 )
 
-func TestHubAcceptsADepotsStateThatATabletHasDeliveredWithoutAFormerChannel(t *testing.T) {
-	hub, depot := newServerFixture(t, ProfileServer), newDepot(t)
+func TestTabletsPushOfADepotsCreationWaitsForTheDepot(t *testing.T) {
+	hub, depot := newHub(t), newDepot(t)
 	depot.put("a", "created", "crew")
-	depot.put("a", "moved", "third")
-	require.NoError(t, copyDocument(t, newSubscriber(t, depot, "third").Handle, hub.db.WithAccess(buildAccess("third")), "a", false).Err)
+	moved := depot.put("a", "moved", "other")
+	tablet, server := newSubscriber(t, depot, "other"), hub.db.WithAccess(buildAccess("other"))
+	require.ErrorIs(t, pushWholeState(t, tablet.Handle, server, "a").Err, ErrForbidden)
 	require.NoError(t, copyDocument(t, depot.Handle, hub.db.WithAccess(depotAccess), "a", false).Err)
-	hub.requireCurrentChannels("a", "third")
-	requireEqual(t, "feed of the omitted channel", scanAll(t, hub.Handle, "crew"), nil)
+	require.NoError(t, copyDocument(t, tablet.Handle, server, "a", false).Err)
+	hub.requireCurrentChannels("a", "other")
+	requireEqual(t, "leaves", hub.getLeaves("a"), []revtree.RevisionID{moved})
 }

@@ -6,10 +6,13 @@ import (
 	"sync"
 	"sync/atomic"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/kv"
 	"github.com/portmere/coppice/internal/store/layout"
+	"github.com/portmere/coppice/internal/store/queries"
 )
 
 const (
@@ -29,29 +32,43 @@ type Database struct {
 
 	blobs *blobStore
 
+	partitioning partitioning
+	isSealed     atomic.Bool
+
 	writers writerIDs
 	locks   lockTable
 
 	feed feed
 
 	// subscription is the set form of settings.Subscription. It is replaced under the commit lock.
-	subscription  atomic.Pointer[layout.ChannelSet]
-	refetches     refetchSet
-	firstSyncs    firstSyncs
-	offeredLeaves offeredLeaves
-	staging       stagingStore
-	fingerprints  fingerprintStore
-	codebooks     codebookStore
-	compactor     compactor
-	growth        growthLedger
-	deltaBudgets  sync.Map // *delta.Budget by the name of a credential
-	indexes       queryIndexes
-	blobIndex     blobIndex
-	onDemand      onDemandState
-	collector     *blobCollector
-	references    atomic.Pointer[referenceIndex]
+	subscription    atomic.Pointer[layout.ChannelSet]
+	refetches       refetchSet
+	firstSyncs      firstSyncs
+	offeredLeaves   offeredLeaves
+	staging         stagingStore
+	fingerprints    fingerprintStore
+	codebooks       codebookStore
+	compactor       compactor
+	historyLog      historyLog
+	mergeSchedule   mergeSchedule
+	tombstoneHashes *lru.Cache[string, cachedTombstoneHash]
+	pending         pendingIndex
+	growth          growthLedger
+	deltaBudgets    sync.Map // *delta.Budget by the name of a credential
+	indexes         *queries.Indexes
+	blobIndex       blobIndex
+	onDemand        onDemandState
+	backups         backupState
+	collector       *blobCollector
+	references      atomic.Pointer[referenceIndex]
+	// designVersion counts the changes of index definitions, after they are applied.
+	designVersion    atomic.Uint64
+	indexDefinitions atomic.Pointer[indexDefinitions]
 	// firstUnacknowledged follows SetUploadedSequence, and is 0 without an upstream.
 	firstUnacknowledged atomic.Uint64
+	// mayBeUnmerged follows SetUnmergedFilter.
+	mayBeUnmerged    atomic.Pointer[func(id string) bool]
+	unmergedChannels unmergedChannels
 	// localWriteCount belongs to commitLocalChange.
 	localWriteCount atomic.Uint64
 }
@@ -60,10 +77,13 @@ func (s *Store) loadDatabase(e *engine, name string, space layout.Keyspace) (*Da
 	keys := &keyspaceStore{name: name, space: space, engine: e, closed: notify.NewLatch()}
 	d := &Database{
 		keyspaceStore: keys, settingsStore: settingsStore{keyspaceStore: keys, settingsSemaphore: make(chan struct{}, 1)},
-		metadataStore: metadataStore{keys}, writers: writerIDs{generateID: s.generateID},
+		metadataStore: metadataStore{keyspaceStore: keys}, writers: writerIDs{generateID: s.generateID},
 	}
+	d.partitioning = newPartitioning(s.options.ShardLayout, name)
+	d.refetches.unconfirmed = make(unconfirmedQueues, len(d.partitioning.heldShards))
 	d.staging.database, d.fingerprints.database, d.codebooks.database = d, d, d
 	d.compactor = compactor{database: d, semaphore: make(chan struct{}, 1)}
+	d.tombstoneHashes = newTombstoneHashCache()
 	d.writers.replaceWriter()
 	stored, err := e.loadSettings(space)
 	if err != nil {
@@ -90,16 +110,23 @@ func (s *Store) loadDatabase(e *engine, name string, space layout.Keyspace) (*Da
 	}
 	d.onDemand.pinSemaphore = make(chan struct{}, 1)
 	d.collector = newBlobCollector(&d.blobIndex)
-	if err := d.loadIndexes(); err != nil {
+	if d.indexes, err = queries.LoadIndexes(indexedDatabase{d}); err != nil {
 		return nil, err
 	}
-	return d, d.loadRefetches()
+	if err := d.loadHistoryLog(); err != nil {
+		return nil, err
+	}
+	if err := d.loadRefetches(); err != nil {
+		return nil, err
+	}
+	return d, d.loadPendingIndex()
 }
 
 // startEpoch adds a new epoch to batch, which must be durable before d is used.
 func (d *Database) startEpoch(batch kv.Batch) {
 	next := *d.settings.Load()
 	next.Name = d.name
+	next.setPolicy(d.Policy())
 	if len(next.Epochs) == 0 && d.feed.applied.Sequence == 0 {
 		d.blobIndex.setPhase(batch, phaseFiles) // a new database has nothing to index
 	}

@@ -77,7 +77,7 @@ func (f *fixture) listLiveTexts(id string) (texts []string) {
 func TestInflatedCounterErasesNoLaterEdit(t *testing.T) {
 	for _, isRemoval := range []bool{false, true} {
 		// For one writer id in 32,768, the checksum of the inflated counter would be valid.
-		hub, tablet := newFixture(t), openFixture(t, Options{FS: vfs.NewMem(), Random: rand.NewChaCha8([32]byte{})})
+		hub, tablet := newHub(t), openFixture(t, Options{FS: vfs.NewMem(), Random: rand.NewChaCha8([32]byte{})})
 		tablet.put("order", "first", "crew")
 		pullDocument(t, tablet, hub, "order")
 		inflated := hub.getVersionVector("order")
@@ -153,7 +153,7 @@ func TestExhaustedGenerationLeavesDocumentWritable(t *testing.T) {
 	for generation := uint64(revtree.MaxGeneration - 2); generation <= revtree.MaxGeneration; generation++ {
 		for _, operation := range []string{"edit", "resolve", "delete and create"} {
 			t.Run(fmt.Sprint(generation, "/", operation), func(t *testing.T) {
-				hub, peer := newFixture(t), newFixture(t)
+				hub, peer := newHub(t), newFixture(t)
 				valid := hub.apply(newPathEdit(t, "order", "valid", 9, 1, "crew"))
 				edit := newPathEdit(t, "order", "defective", generation, generation, "crew")
 				if _, err := writeEdit(hub.Handle, edit); (err != nil) != (generation == revtree.MaxGeneration) {
@@ -238,7 +238,7 @@ func TestFullDocumentRefusesOnlyTheCredentialThatFilledIt(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			hub, tablet := newFixture(t), newFixture(t)
+			hub, tablet := newHub(t), newFixture(t)
 			hub.apply(newPathEdit(t, "order", "trunk", 5, 1, "crew"))
 			pullDocument(t, hub, tablet, "order")
 			total := growUntilRefused(t, test.firstCount, func(total, count int) error {
@@ -297,9 +297,16 @@ func TestDeviceWithEveryGrantIsValidated(t *testing.T) {
 // Each depot stays within the limit of a write. Their union is five times that.
 func TestStatesThatWereAcceptedApartStillMerge(t *testing.T) {
 	t.Parallel()
-	hub := newFixture(t)
-	for index := range 5 {
-		depot, channels := newFixture(t), []string{"crew"}
+	hub := newHub(t)
+	hub.put("order", "created", "crew")
+	var depots []*fixture
+	for range 5 {
+		depot := newFixture(t)
+		require.NoError(t, copyDocument(t, hub.Handle, depot.Handle, "order", true).Err)
+		depots = append(depots, depot)
+	}
+	for index, depot := range depots {
+		channels := []string{"crew"}
 		for len(channels) < revtree.MaxChannelHistory {
 			channels = append(channels, fmt.Sprint(index, "-", len(channels)))
 		}
@@ -328,7 +335,7 @@ func TestTombstoneThatCannotBeReplacedKeepsNoBody(t *testing.T) {
 
 // newInflatedFleet returns a subscriber with an unsent edit of "order", and a hub whose version vector covers it by an inflated counter.
 func newInflatedFleet(t *testing.T) (hub, tablet *fixture) {
-	hub, tablet = newFixture(t), openFixture(t, Options{FS: vfs.NewMem(), Random: rand.NewChaCha8([32]byte{})})
+	hub, tablet = newHub(t), openFixture(t, Options{FS: vfs.NewMem(), Random: rand.NewChaCha8([32]byte{})})
 	require.NoError(t, tablet.db.SetSubscription([]string{"crew"}))
 	tablet.put("order", "first", "crew")
 	pullDocument(t, tablet, hub, "order")
@@ -338,6 +345,19 @@ func newInflatedFleet(t *testing.T) (hub, tablet *fixture) {
 	tablet.put("order", "later", "crew")
 	tablet.reopen()
 	return hub, tablet
+}
+
+func TestMoveBesideAnInflatedCounterOfTheServerGetsAValidDot(t *testing.T) {
+	hub, tablet := newHub(t), newFixture(t)
+	hub.put("order", "first", "crew")
+	inflated := hub.getVersionVector("order")
+	inflated[0].Counter = 1 << 62
+	require.NoError(t, copyDocument(t, hub.Handle, tablet.Handle, "order", true).Err)
+	tablet.put("order", "moved", "other")
+	require.NoError(t, mergeIncoming(t, tablet.getDeviceHandle("defective"), buildDefectiveTransfer(newPathEdit(t, "order", "defective", 1, 1, "other"), inflated), false).Err)
+	require.NoError(t, copyDocument(t, tablet.Handle, hub.Handle, "order", false).Err)
+	_, _, err := revtree.DecodeVersionVector(revtree.AppendVersionVector(nil, hub.getVersionVector("order")))
+	require.NoError(t, err)
 }
 
 // sendRemovalAfterLostGrant delivers the confirmed removal of "order" to a tablet that may no longer read any of its channels.
@@ -364,9 +384,9 @@ func TestInflatedCounterRemovesNoEditAfterLostGrant(t *testing.T) {
 }
 
 func TestInflatedCounterDoesNotBlockTheRemovalOfAPrunedLeaf(t *testing.T) {
-	for name, fingerprintBytes := range map[string]int64{"with fingerprints": 0, "without fingerprints": -1} {
+	for name, losesFingerprints := range map[string]bool{"with fingerprints": false, "without fingerprints": true} {
 		t.Run(name, func(t *testing.T) {
-			hub, tablet := openFixture(t, Options{FS: vfs.NewMem(), FingerprintBytes: fingerprintBytes}), newFixture(t)
+			hub, tablet := newServerFixture(t, ProfileServer), newFixture(t)
 			require.NoError(t, errors.Join(hub.db.SetRevsLimit(1), tablet.db.SetSubscription([]string{"crew"})))
 			tablet.put("order", "first", "crew")
 			pullDocument(t, tablet, hub, "order")
@@ -375,7 +395,8 @@ func TestInflatedCounterDoesNotBlockTheRemovalOfAPrunedLeaf(t *testing.T) {
 			inflated[0].Counter = 1 << 62
 			require.NoError(t, mergeIncoming(t, hub.getDeviceHandle("defective"), buildDefectiveTransfer(newPathEdit(t, "order", "defective", 5000, 5000, "crew"), inflated), false).Err)
 
-			if fingerprintBytes < 0 {
+			if losesFingerprints {
+				hub.loseFingerprints("order")
 				requireEqual(t, "Dropped before the upload", sendRemovalAfterLostGrant(t, hub, tablet).Dropped, false)
 				server := hub.db.WithAccess(buildAccess("other")).WithFormerAccess(func() ([]Access, error) { return []Access{buildAccess("crew")}, nil })
 				require.NoError(t, copyDocument(t, tablet.Handle, server, "order", false).Err)
@@ -388,7 +409,7 @@ func TestInflatedCounterDoesNotBlockTheRemovalOfAPrunedLeaf(t *testing.T) {
 // mergeValidInflatedCounter returns a restarted subscriber with an unsent edit of "order", and a hub to which a device has
 // sent a leaf of generation 50 and the subscriber's counter of ordinal, with a valid checksum.
 func mergeValidInflatedCounter(t *testing.T, ordinal uint64) (hub, tablet *fixture) {
-	hub, tablet = newFixture(t), newFixture(t)
+	hub, tablet = newHub(t), newFixture(t)
 	require.NoError(t, tablet.db.SetSubscription([]string{"crew"}))
 	tablet.put("order", "first", "crew")
 	pullDocument(t, tablet, hub, "order")
@@ -411,8 +432,8 @@ func TestImplausibleCounterWithValidChecksumErasesNoEdit(t *testing.T) {
 }
 
 func TestPlausibleCounterWithValidChecksumErasesNoEdit(t *testing.T) {
-	knownbug.ExpectFailure(t, 22, "live bodies = [defective], expected [defective later]")
 	hub, tablet := mergeValidInflatedCounter(t, 40)
+	tablet.db.SetUploadedSequence(1)
 	requireEqual(t, "live bodies", syncUntilUnchanged(t, tablet, hub, "order"), []string{"defective", "later"})
 }
 

@@ -15,6 +15,8 @@ type DeltaRequest struct {
 	// OmitAfter and PeerHoldsLeaves are as in delta.Options. The latter applies to the state at Sequence.
 	OmitAfter       uint64
 	PeerHoldsLeaves bool
+	// IsConflict tells that the receiver has edited the document.
+	IsConflict bool
 }
 
 // DeltaOptions applies to all requests of one ReadDeltas.
@@ -23,26 +25,35 @@ type DeltaOptions struct {
 	Scope                   []string
 	Base, PeerDocumentCount uint64
 	MaxEntryBytes           int
+	AbbreviatesPaths        bool
+	// OmitsUnuploaded leaves a document with ListUnuploadedBlobs to ReadTransfers.
+	OmitsUnuploaded bool
 }
 
 // ReadDeltas appends an entry to encoder for each request in order, from durable states, until
 // visit returns false. visit may finish the block, must do so when it is full, and must not block.
 //
-// A document that is absent, outside the scope, wide, damaged, possibly withheld or too large has no entry, and is
+// A document that is absent, outside the scope, wide without a usable window, damaged, possibly withheld or too large has no entry, and is
 // left to ReadTransfers. For any other, t is as in ReadTransfers, but has no Data.
 func (h *Handle) ReadDeltas(encoder *delta.Encoder, requests []DeltaRequest, options DeltaOptions, visit func(index int, t Transfer, isEncoded bool) (more bool)) error {
 	source := h.newTransferSource(options.Scope)
-	entryOptions := delta.Options{Base: options.Base, PeerDocumentCount: options.PeerDocumentCount, MaxEntryBytes: options.MaxEntryBytes}
+	entryOptions := delta.Options{Base: options.Base, PeerDocumentCount: options.PeerDocumentCount, MaxEntryBytes: options.MaxEntryBytes, OmitsRouting: h.omitsRouting}
+	keepsHistory := h.database.KeepsHistory()
 	err := h.database.read(func(r *reader) error {
 		for index := range requests {
 			request := &requests[index]
-			stored, sequence, err := source.findPlainRecord(r, request)
+			stored, sequence, err := source.findVisibleRecord(r, request)
 			if err != nil {
 				return err
 			}
+			if options.OmitsUnuploaded && h.database.ListUnuploadedBlobs(request.ID) != nil {
+				sequence = 0
+			}
 			var transfer Transfer
-			document := splitPayload(stored.Payload).getDocument(request.ID, sequence)
+			document := splitRecord(&stored).getDocument(request.ID, sequence)
 			entryOptions.OmitAfter, entryOptions.PeerHoldsLeaves = request.OmitAfter, request.PeerHoldsLeaves && sequence == request.Sequence
+			// A history finds the base of a conflict on the paths.
+			entryOptions.AbbreviatesPaths = options.AbbreviatesPaths && (!keepsHistory || !request.IsConflict && stored.Flags&layout.FlagConflicted == 0)
 			isEncoded := sequence != 0 && encoder.AppendEntry(&document, &entryOptions)
 			if isEncoded {
 				transfer = source.describeRecord(&stored, sequence)
@@ -60,8 +71,8 @@ func (h *Handle) ReadDeltas(encoder *delta.Encoder, requests []DeltaRequest, opt
 	return h.database.closed.Err()
 }
 
-// findPlainRecord returns the durable record of a document that isPlainRecord, or else the sequence 0.
-func (s *transferSource) findPlainRecord(r *reader, request *DeltaRequest) (stored layout.Record, sequence uint64, err error) {
+// findVisibleRecord returns the durable record of a document that isVisibleRecord, or else the sequence 0.
+func (s *transferSource) findVisibleRecord(r *reader, request *DeltaRequest) (stored layout.Record, sequence uint64, err error) {
 	d := s.handle.database
 	if len(d.refetches.find(request.ID).discarded) > 0 {
 		return stored, 0, nil
@@ -88,7 +99,7 @@ func (s *transferSource) findPlainRecord(r *reader, request *DeltaRequest) (stor
 		}
 		sequence = pointer.Sequence
 	}
-	if !s.isPlainRecord(&stored) || s.handle.isWithheldAsUnrecovered(request.ID) {
+	if !s.isVisibleRecord(&stored) || s.handle.isWithheldAsUnrecovered(request.ID) {
 		return layout.Record{}, 0, nil
 	}
 	return stored, sequence, nil

@@ -42,7 +42,7 @@ func mergeDeltas(t *testing.T, source, target *fixture, options DeltaOptions) (b
 }
 
 func TestDeltasFollowWritesMergesAndRestarts(t *testing.T) {
-	hub, depot, tablet, text := newFixture(t), newFixture(t), newFixture(t), buildIncompressibleText(1, 25_000)
+	hub, depot, tablet, text := newHub(t), newFixture(t), newFixture(t), buildIncompressibleText(1, 25_000)
 	const documentCount = 40
 	for index := range documentCount {
 		hub.put(fmt.Sprint(index), "open"+text+"12:00", "crew")
@@ -66,7 +66,7 @@ func TestDeltasFollowWritesMergesAndRestarts(t *testing.T) {
 }
 
 func TestDocumentThatEntersAChannelIsSentWhole(t *testing.T) {
-	hub, tablet, text := newFixture(t), newFixture(t), buildIncompressibleText(1, 500)
+	hub, tablet, text := newHub(t), newFixture(t), buildIncompressibleText(1, 500)
 	hub.put("order", text, "other")
 	options := DeltaOptions{Base: hub.db.DurableSequence(), Scope: []string{"crew"}, PeerDocumentCount: 1}
 	documents, _ := sendDeltas(t, hub.Handle, tablet.Handle, DeltaOptions{Scope: options.Scope})
@@ -78,7 +78,7 @@ func TestDocumentThatEntersAChannelIsSentWhole(t *testing.T) {
 }
 
 func TestWrongStampFailsOnlyItsEntry(t *testing.T) {
-	hub, tablet, text := newFixture(t), newFixture(t), buildIncompressibleText(1, 500)
+	hub, tablet, text := newHub(t), newFixture(t), buildIncompressibleText(1, 500)
 	hub.put("planted", "1"+text+"1", "crew")
 	hub.put("intact", "1"+text+"1", "crew")
 	mergeDeltas(t, hub, tablet, DeltaOptions{})
@@ -102,7 +102,7 @@ func TestWrongStampFailsOnlyItsEntry(t *testing.T) {
 }
 
 func TestDeltaAppliesOnlyToWhatItsSenderMayRead(t *testing.T) {
-	hub, tablet, text := newFixture(t), newFixture(t), buildIncompressibleText(1, 500)
+	hub, tablet, text := newHub(t), newFixture(t), buildIncompressibleText(1, 500)
 	hub.put("order", text, "crew")
 	mergeDeltas(t, hub, tablet, DeltaOptions{})
 	require.NoError(t, tablet.db.WaitUntilDurable())
@@ -120,7 +120,7 @@ func TestDeltaAppliesOnlyToWhatItsSenderMayRead(t *testing.T) {
 }
 
 func TestReferenceFindsDocumentThatArrivedAfterTheLastOne(t *testing.T) {
-	hub, tablet := newFixture(t), newFixture(t)
+	hub, tablet := newHub(t), newFixture(t)
 	for _, id := range []string{"first", "second"} {
 		for _, text := range []string{"created", "edited"} {
 			base := hub.db.DurableSequence()
@@ -132,7 +132,7 @@ func TestReferenceFindsDocumentThatArrivedAfterTheLastOne(t *testing.T) {
 }
 
 func TestDeltaAppliesToTheStateBeforeUnacknowledgedEdits(t *testing.T) {
-	hub, tablet, text := newFixture(t), newFixture(t), buildIncompressibleText(1, 500)
+	hub, tablet, text := newHub(t), newFixture(t), buildIncompressibleText(1, 500)
 	tablet.db.SetUploadedSequence(0)
 	hub.put("conflict", "a"+text+"a", "crew")
 	mergeDeltas(t, hub, tablet, DeltaOptions{})
@@ -175,7 +175,7 @@ func TestDeletionAndCompactionEraseTheFork(t *testing.T) {
 }
 
 func TestEditBetweenExpansionAndMergeSurvives(t *testing.T) {
-	hub, tablet, text := newFixture(t), newFixture(t), buildIncompressibleText(1, 500)
+	hub, tablet, text := newHub(t), newFixture(t), buildIncompressibleText(1, 500)
 	hub.put("order", text, "crew")
 	mergeDeltas(t, hub, tablet, DeltaOptions{})
 	options := DeltaOptions{Base: hub.db.DurableSequence()}

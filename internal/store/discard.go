@@ -41,16 +41,17 @@ func (t *transaction) discardState(c *change) {
 }
 
 // applyDiscard follows an upstream that has discarded the edits in removal. A state with an edit
-// that the upstream did not supply stays until the user exports it. So does one that the upstream
+// that the upstream neither supplied nor has kept stays until the user exports it. So does one that the upstream
 // only forwarded, since it cannot learn that a hub has accepted it later. After discarding c, it returns
 // revtree.ErrStaleHaveSet, so that the session requests the upstream's state.
 func (t *transaction) applyDiscard(c *change, removal *Removal, result *MergeResult) error {
 	if c.state.LeafCount() > 0 {
 		subscription := *t.database.subscription.Load()
 		isHeldUpstream := slices.ContainsFunc(c.state.CurrentChannels(), func(channel string) bool {
-			return subscription.Contains([]byte(channel)) && !slices.Contains(removal.MissingChannels, channel)
+			return subscription.Contains([]byte(channel)) && !slices.Contains(removal.MissingChannels, channel) &&
+				(removal.HeldChannels == nil || slices.Contains(removal.HeldChannels, channel))
 		})
-		if !c.isPulledOnly() || !isHeldUpstream || !removal.VersionVector.Proves(c.id, c.state.VersionVector()) {
+		if !c.isPulledOnly() && !t.provesOwnEdits(c, removal.KeptVersionVector) || !isHeldUpstream || !removal.VersionVector.Proves(c.id, c.state.VersionVector()) {
 			return ErrDiscardedUpstream
 		}
 		t.discardState(c)
@@ -59,11 +60,11 @@ func (t *transaction) applyDiscard(c *change, removal *Removal, result *MergeRes
 	return revtree.ErrStaleHaveSet
 }
 
-// findDiscardedVersionVector returns Transfer.Discarded.
-func (s *transferSource) findDiscardedVersionVector(r *reader, request *TransferRequest, pointer *layout.Header) (revtree.VersionVector, error) {
-	discarded := r.database.refetches.find(request.ID).discarded
+// findDiscardedVersionVector returns Transfer.Discarded and KeptVersionVector.
+func (s *transferSource) findDiscardedVersionVector(r *reader, request *TransferRequest, pointer *layout.Header) (discarded, current revtree.VersionVector, _ error) {
+	discarded = r.database.refetches.find(request.ID).discarded
 	if len(discarded) == 0 || !s.handle.read.MeetsHistory(pointer.Channels) {
-		return nil, nil
+		return nil, nil, nil
 	}
 	// A malformed have set has no version vector, and so no discarded edit.
 	claimed, _ := revtree.DecodeHaveSetVersionVector(request.HaveSet)
@@ -73,7 +74,7 @@ func (s *transferSource) findDiscardedVersionVector(r *reader, request *Transfer
 	})
 	// Until an upstream answers, an earlier state may be the one that it has accepted.
 	if err != nil || !hasDiscardedEdit || len(current) == 0 && !claimed.Dominates(discarded) {
-		return nil, err
+		return nil, nil, err
 	}
-	return discarded, nil
+	return discarded, current, nil
 }

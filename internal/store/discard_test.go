@@ -9,7 +9,7 @@ import (
 )
 
 func TestDiscardedDotsAreNeitherReusedNorCovered(t *testing.T) {
-	hub, other := newFixture(t), newFixture(t)
+	hub, other := newHub(t), newFixture(t)
 	hub.put("a", "1", "crew")
 	tablet := newSubscriber(t, hub, "crew")
 	discarded := tablet.put("a", "refused", "typo")

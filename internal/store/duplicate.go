@@ -2,6 +2,7 @@ package store
 
 import (
 	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/revhistory"
 	"github.com/portmere/coppice/internal/revtree"
 )
 
@@ -9,7 +10,7 @@ import (
 
 // verifyRevisionID implements revtree.Options.VerifyID for a leaf that has passed validateLeaf.
 func verifyRevisionID(leaf *revtree.Leaf, parent revtree.RevisionID) bool {
-	return leaf.ID == document.ComputeRevisionID(parent, leaf.Deleted, leaf.Body, leaf.Attachments)
+	return revhistory.MatchesContentID(leaf.ID, document.ComputeRevisionID(parent, leaf.Deleted, leaf.Body, leaf.Attachments))
 }
 
 // rankBody implements revtree.Options.RankBody. The id of a revision from CouchDB cannot be verified, but its numbers are exact.

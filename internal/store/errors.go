@@ -27,7 +27,7 @@ var (
 	// ErrIllegalDatabaseName reports a name that breaks CouchDB's naming rules.
 	ErrIllegalDatabaseName = errors.New("illegal database name")
 	// ErrInvalidArgument reports a malformed id, channel, path or setting.
-	ErrInvalidArgument = errors.New("invalid argument")
+	ErrInvalidArgument = kv.ErrInvalidArgument
 	// ErrClosed reports use of a closed Store.
 	ErrClosed = kv.ErrClosed
 	// ErrDiskFull reports a write refused for lack of disk space.
@@ -46,7 +46,7 @@ var (
 	// ErrMissingAttachment reports an attachment stub or digest with no stored content.
 	ErrMissingAttachment = errors.New("attachment is missing")
 	// ErrUnsupportedFormat reports a data directory or backup with an unknown format version.
-	ErrUnsupportedFormat = errors.New("unsupported storage format")
+	ErrUnsupportedFormat = kv.ErrUnsupportedFormat
 )
 
 // StallTimeout is how long a file operation may take before the store fails with ErrStalled.

@@ -44,18 +44,44 @@ func (h *Handle) ExportLeaves(id string, w io.Writer) (revtree.Digest, error) {
 			}
 		}
 	}
+	leaves := d.State.Leaves()
+	return d.State.Digest(), writeExport(w, len(leaves), d.State.Digest(), func(output io.Writer, index int) error {
+		return d.exportLeaf(output, leaves[index], isStub)
+	})
+}
+
+// writeExport calls writeLeaf for each index below leafCount.
+func writeExport(w io.Writer, leafCount int, digest revtree.Digest, writeLeaf func(output io.Writer, index int) error) error {
 	// The errors of output are sticky, and Flush returns them.
 	output := bufio.NewWriterSize(w, 64<<10)
 	separator := `{"new_edits":false,"docs":[`
-	for _, leaf := range d.State.Leaves() {
+	for index := range leafCount {
 		_, _ = output.WriteString(separator + "\n")
-		if err := d.exportLeaf(output, leaf, isStub); err != nil {
-			return 0, fmt.Errorf("export revision %s: %w", leaf.ID, err)
+		if err := writeLeaf(output, index); err != nil {
+			return fmt.Errorf("export leaf %d of %d: %w", index+1, leafCount, err)
 		}
 		separator = ","
 	}
-	fmt.Fprintf(output, "\n],\"digest\":%q}\n", FormatDigest(d.State.Digest()))
-	return d.State.Digest(), output.Flush()
+	fmt.Fprintf(output, "\n],\"digest\":%q}\n", FormatDigest(digest))
+	return output.Flush()
+}
+
+// ExportPendingRecord is ExportLeaves for the push of the record id. Its digest is PendingRecord.ComputeDigest.
+func (d *Database) ExportPendingRecord(id string, w io.Writer) (revtree.Digest, error) {
+	content, err := d.ReadPendingContent(id)
+	if err != nil {
+		return 0, err
+	}
+	isStub := map[[32]byte]bool{}
+	for _, leaf := range content.Leaves {
+		for _, attachment := range leaf.Attachments {
+			defer d.blobs.Protect(attachment.SHA256)()
+			isStub[attachment.SHA256] = !containsBlob(content.blobs, attachment.SHA256)
+		}
+	}
+	return content.ComputeDigest(), writeExport(w, len(content.Leaves), content.ComputeDigest(), func(output io.Writer, index int) error {
+		return d.renderLeaf(output, content.DocumentID, &content.Leaves[index], document.RenderOptions{Path: content.paths[index]}, isStub)
+	})
 }
 
 // OpenRetainedAttachment opens the content of a stub of ExportLeaves, which the document id may have under any name.
@@ -77,8 +103,6 @@ func (d *Document) exportLeaf(output io.Writer, leaf *revtree.Leaf, isStub map[[
 	if err != nil {
 		return err
 	}
-	// A refused document's version vector and register must not reach a server.
-	var routing *revtree.Routing
 	ancestryLeaf := leaf
 	if leaf.ID == d.State.Winner().ID {
 		ancestryLeaf = d.State.Leaves()[d.State.LeafCount()-1] // A wide document has an ancestry only for its last leaf.
@@ -87,30 +111,29 @@ func (d *Document) exportLeaf(output io.Writer, leaf *revtree.Leaf, isStub map[[
 	if err != nil {
 		return err
 	}
-	if ancestry != nil && (len(ancestry.Fingerprints) > 0 || d.State.DeleteConflictCounter() > 0) {
-		ancestry.DeleteConflictCounter = d.State.DeleteConflictCounter()
-		routing = revtree.NewFingerprintRouting(*ancestry)
+	options := document.RenderOptions{Path: d.BuildPath(leaf.ID), Routing: d.State.ExportRequests(leaf, ancestry)}
+	return d.database.renderLeaf(output, d.ID, leaf, options, isStub)
+}
+
+// renderLeaf writes leaf with options, and with the content of each attachment that is no stub.
+func (d *Database) renderLeaf(output io.Writer, id string, leaf *revtree.Leaf, options document.RenderOptions, isStub map[[32]byte]bool) (err error) {
+	options.IdentifiesStubs = true
+	options.IncludeData = func(attachment revtree.Attachment) bool { return !isStub[attachment.SHA256] }
+	options.AppendData = func(rendered []byte, attachment revtree.Attachment) []byte {
+		if _, writeError := output.Write(rendered); err == nil {
+			err = cmp.Or(writeError, d.exportAttachment(output, &attachment))
+		}
+		return rendered[:0]
 	}
-	rest := document.AppendJSON(nil, d.ID, leaf, document.RenderOptions{
-		Path:            d.BuildPath(leaf.ID),
-		Routing:         routing,
-		IdentifiesStubs: true,
-		IncludeData:     func(attachment revtree.Attachment) bool { return !isStub[attachment.SHA256] },
-		AppendData: func(rendered []byte, attachment revtree.Attachment) []byte {
-			if _, writeError := output.Write(rendered); err == nil {
-				err = cmp.Or(writeError, d.exportAttachment(output, &attachment))
-			}
-			return rendered[:0]
-		},
-	})
+	rest := document.AppendJSON(nil, id, leaf, options)
 	if err == nil {
 		_, err = output.Write(rest)
 	}
 	return err
 }
 
-func (d *Document) exportAttachment(output io.Writer, attachment *revtree.Attachment) error {
-	content, err := d.database.blobs.Open(attachment.SHA256)
+func (d *Database) exportAttachment(output io.Writer, attachment *revtree.Attachment) error {
+	content, err := d.blobs.Open(attachment.SHA256)
 	if err == nil {
 		encoder := base64.NewEncoder(base64.StdEncoding, output)
 		_, err = io.Copy(encoder, content)

@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/document"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -101,7 +100,7 @@ func TestImportOfSeveralExportedLeavesReplacesAPrunedAncestor(t *testing.T) {
 			for range 2 {
 				hub.importLines(t, lines)
 				requireEqual(t, "leaves", hub.getLeaves("a"), tablet.getLeaves("a"))
-				hub.requireCurrentChannels("a", map[bool]string{false: "other", true: "crew"}[test.isDeleted])
+				hub.requireCurrentChannels("a", "other")
 				hub.requireDeleteConflict("a", false)
 			}
 		})
@@ -168,7 +167,6 @@ func TestImportOfADiscardedResolutionClosesOnlyItsOwnDeleteConflict(t *testing.T
 }
 
 func TestImportOfADiscardedOppositeResolutionIsNoDeleteConflict(t *testing.T) {
-	knownbug.ExpectFailure(t, 313, "HasDeleteConflict = true, expected false")
 	hub, tablet := newFixture(t), newFixture(t)
 	hub.addBranch("a", []string{"crew"}, "2-b", "1-a")
 	hub.addBranch("a", []string{"crew"}, "2-c", "1-a")
@@ -182,7 +180,6 @@ func TestImportOfADiscardedOppositeResolutionIsNoDeleteConflict(t *testing.T) {
 }
 
 func TestImportReplacesAPrunedAncestorAfterTheServerPrunedAnotherExportedLeaf(t *testing.T) {
-	knownbug.ExpectFailure(t, 273, "leaf count = 3, expected 2")
 	hub, tablet := newFingerprintFixture(t, 0), newFingerprintFixture(t, 0)
 	hub.addBranch("a", []string{"crew"}, "2-b", "1-a")
 	hub.addBranch("a", []string{"crew"}, "2-c", "1-a")
@@ -190,7 +187,7 @@ func TestImportReplacesAPrunedAncestorAfterTheServerPrunedAnotherExportedLeaf(t 
 	hubLeaf := hub.getLeaves("a")[1]
 	for range 30 {
 		tablet.put("a", "moved", "other")
-		hubLeaf = hub.apply(Edit{ID: "a", Parent: hubLeaf, Body: []byte("{}"), Channels: []string{"crew"}})
+		hubLeaf = hub.apply(Edit{ID: "a", Parent: hubLeaf, Body: []byte(`{"channels":["crew"]}`), Channels: []string{"crew"}})
 	}
 	hub.importLeavesOf(t, tablet)
 	requireEqual(t, "leaf count", len(hub.getLeaves("a")), 2)

@@ -304,7 +304,8 @@ func TestFullDisk(t *testing.T) {
 	}
 }
 
-func TestWriteInterruptedByAFullDiskIsNotReportedAsRefused(t *testing.T) {
+// openFixtureWithFailingFsync returns a fixture whose next fsync of the log reports a full disk.
+func openFixtureWithFailingFsync(t *testing.T) *fixture {
 	var isFull atomic.Bool
 	f := openFixture(t, Options{FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, ".log") && isFull.Swap(false) {
@@ -314,12 +315,49 @@ func TestWriteInterruptedByAFullDiskIsNotReportedAsRefused(t *testing.T) {
 	}))})
 	require.NoError(t, f.db.WaitUntilDurable()) // The fsync of an earlier commit must not take the fault.
 	isFull.Store(true)
+	return f
+}
+
+func TestWriteInterruptedByAFullDiskIsNotReportedAsRefused(t *testing.T) {
+	f := openFixtureWithFailingFsync(t)
 	_, err := f.Write([]Edit{{ID: "interrupted", Body: []byte("{}")}})
 	require.ErrorIs(t, err, ErrUnavailable)
 	requireEqual(t, "errors.Is(err, ErrDiskFull)", errors.Is(err, ErrDiskFull), false)
 	require.WaitUntil(t, "the failed engine is replaced", func() bool { return f.store.Statistics().Failure == nil })
 	f.bindDatabase()
 	requireEqual(t, "leaf count", len(f.getLeaves("interrupted")), 1)
+}
+
+func TestLocalWriteInterruptedByAFullDiskIsNotReportedAsRefused(t *testing.T) {
+	f := openFixtureWithFailingFsync(t)
+	err := f.PutLocal("interrupted", []byte("{}"), 0)
+	require.ErrorIs(t, err, ErrUnavailable)
+	requireEqual(t, "errors.Is(err, ErrDiskFull)", errors.Is(err, ErrDiskFull), false)
+	require.WaitUntil(t, "the failed engine is replaced", func() bool { return f.store.Statistics().Failure == nil })
+	f.bindDatabase()
+	_, _, err = f.GetLocal("interrupted")
+	require.NoError(t, err)
+}
+
+func TestWriteIsNotReportedAsRefusedIfAnFsyncFailsBeforeItWaits(t *testing.T) {
+	f := openFixtureWithFailingFsync(t)
+	edits := make([]Edit, maxBatchDocuments+1)
+	for index := range edits {
+		edits[index] = Edit{ID: fmt.Sprint(index), Body: []byte("{}")}
+	}
+	// The lock stops the write after its first commit, until the unawaited fsync of that has closed the database.
+	d := f.db
+	keys := d.locks.lock([]string{edits[maxBatchDocuments].ID})
+	go func() {
+		<-d.Closed()
+		d.locks.unlock(keys)
+	}()
+	_, err := f.Write(edits)
+	require.ErrorIs(t, err, ErrUnavailable)
+	requireEqual(t, "errors.Is(err, ErrDiskFull)", errors.Is(err, ErrDiskFull), false)
+	require.WaitUntil(t, "the failed engine is replaced", func() bool { return f.store.Statistics().Failure == nil })
+	f.bindDatabase()
+	requireEqual(t, "leaf count", len(f.getLeaves("0")), 1)
 }
 
 // TestFullDiskOnRealFileSystem needs a small file system of its own, for example

@@ -19,6 +19,8 @@ type feed struct {
 	// appliedSequence is visible to every new iterator, and no iterator has seen more than startedSequence.
 	appliedSequence, startedSequence atomic.Uint64
 	durable                          atomic.Pointer[layout.Counters]
+	// ownEditSequence is the last started sequence of a change that did not come from an upstream, or 0 before the first.
+	ownEditSequence atomic.Uint64
 	// channelSequences holds, by hash of a channel, the last started sequence that added or deleted an entry of it,
 	// or else the last sequence before initialize.
 	channelSequences [channelSlotCount]atomic.Uint64

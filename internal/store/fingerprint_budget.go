@@ -5,14 +5,14 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"strings"
 	"sync/atomic"
 
+	"github.com/portmere/coppice/internal/binread"
 	"github.com/portmere/coppice/internal/store/kv"
 	"github.com/portmere/coppice/internal/store/layout"
 )
 
-// unlimitedBudget leaves only maxDocumentBlocks, so that no document evicts the fingerprints of another.
+// unlimitedBudget leaves only expireFingerprints, so that no document evicts the fingerprints of another.
 const unlimitedBudget = math.MaxInt64
 
 // fingerprintStore keeps the fingerprints of one database within their budget.
@@ -24,16 +24,16 @@ type fingerprintStore struct {
 	isEvicting     atomic.Bool
 }
 
-// getBudget returns the most bytes of fingerprint keys and values, or 0 if they are disabled.
+// getBudget returns the most bytes of fingerprint keys and values, beside those of documents with unacknowledged edits.
 func (f *fingerprintStore) getBudget() int64 {
 	options := &f.database.engine.store.options
 	switch {
+	case options.Profile != ProfileTablet:
+		return unlimitedBudget
 	case options.FingerprintBytes != 0:
 		return max(options.FingerprintBytes, 0)
-	case options.Profile == ProfileTablet:
-		return 256 << 10
 	default:
-		return unlimitedBudget
+		return 256 << 10
 	}
 }
 
@@ -49,7 +49,7 @@ func (f *fingerprintStore) noteGrowth(addedBytes int) {
 	go func() {
 		defer d.engine.Release()
 		defer f.isEvicting.Store(false)
-		if err := f.evictPages(); err != nil {
+		if err := f.evictDocuments(); err != nil {
 			// Retrying at once would repeat the scan on every write.
 			f.availableBytes.Store(f.getBudget() / 4)
 			if !errors.Is(err, ErrClosed) && d.closed.Err() == nil {
@@ -59,49 +59,50 @@ func (f *fingerprintStore) noteGrowth(addedBytes int) {
 	}()
 }
 
-// evictPages deletes the least recently extended pages until a quarter of the budget is
-// free. A page outlives its descendants, which are reachable only through it. Eviction takes no
-// document lock: a page that is extended meanwhile is merely lost early.
-func (f *fingerprintStore) evictPages() error {
+// evictDocuments deletes the fingerprints of the least recently pruned documents until a quarter of the budget is free.
+// It skips a document with an unacknowledged edit, whose fingerprints no server may have.
+func (f *fingerprintStore) evictDocuments() error {
 	d := f.database
-	type pageUsage struct {
-		key      string
-		sequence uint64 // of the last addition to the page or a descendant
+	type documentUsage struct {
+		id       string
+		sequence uint64 // of the last addition to a page
 		bytes    int64
 	}
-	var pages []pageUsage
-	var ancestorIndexes []int
+	var documents []documentUsage
 	var totalBytes int64
 	previousAvailable := f.availableBytes.Load()
 	// Unlike scanPaged, this causes no fsync, behind which a catch-up's own would queue.
 	if err := d.engine.Scan(kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindFingerprints)), func(key, value []byte) error {
-		page := pageUsage{string(key), decodePageSequence(value), int64(len(key) + len(value))}
-		ancestorIndexes = slices.DeleteFunc(ancestorIndexes, func(index int) bool { return !strings.HasPrefix(page.key, pages[index].key) })
-		for _, index := range ancestorIndexes {
-			pages[index].sequence = max(pages[index].sequence, page.sequence)
+		suffix := binread.Decoder{Data: key[layout.KeyPrefixLength:]}
+		if id := suffix.ReadField(); len(documents) == 0 || documents[len(documents)-1].id != string(id) {
+			documents = append(documents, documentUsage{id: string(id)})
 		}
-		ancestorIndexes = append(ancestorIndexes, len(pages))
-		pages, totalBytes = append(pages, page), totalBytes+page.bytes
+		usage, pageBytes := &documents[len(documents)-1], int64(len(key)+len(value))
+		usage.sequence, usage.bytes, totalBytes = max(usage.sequence, layout.DecodePageSequence(value)), usage.bytes+pageBytes, totalBytes+pageBytes
 		return nil
 	}); err != nil {
 		return err
 	}
-	slices.SortStableFunc(pages, func(a, b pageUsage) int {
-		return cmp.Or(cmp.Compare(a.sequence, b.sequence), cmp.Compare(len(b.key), len(a.key)))
-	})
-	budget, evictedCount := f.getBudget(), 0
-	for ; totalBytes > budget-budget/4; evictedCount++ {
-		totalBytes -= pages[evictedCount].bytes
+	slices.SortStableFunc(documents, func(a, b documentUsage) int { return cmp.Compare(a.sequence, b.sequence) })
+	budget := f.getBudget()
+	isPositionUnknown, err := d.isUploadedSequenceUnknown()
+	if err != nil {
+		return err
 	}
-	for evicted := range slices.Chunk(pages[:evictedCount], maxBatchDocuments) {
-		if err := d.commitKeys(func(batch kv.Batch) {
-			for _, page := range evicted {
-				batch.Delete([]byte(page.key))
+	for ; len(documents) > 0 && totalBytes > budget-budget/4; documents = documents[1:] {
+		usage := documents[0]
+		if err := d.update([]string{usage.id}, new(durabilityPoint), func(t *transaction) error {
+			pointer := &t.byID[usage.id].previous
+			if !d.hasUnacknowledgedEdit(usage.id, pointer) && (!isPositionUnknown || pointer.Flags&layout.FlagPulledOnly != 0) {
+				t.deleteFingerprints(usage.id)
+				t.mayUseReserve, totalBytes = true, totalBytes-usage.bytes
 			}
+			return nil
 		}); err != nil {
 			return err
 		}
 	}
-	f.availableBytes.Add(budget - totalBytes - previousAvailable)
+	// The skipped documents may exceed the budget, and must not cause a scan for every write.
+	f.availableBytes.Add(max(budget-totalBytes, totalBytes/4) - previousAvailable)
 	return nil
 }

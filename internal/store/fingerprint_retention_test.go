@@ -1,12 +1,14 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -25,7 +27,7 @@ func TestBusyDocumentsDoNotEvictFingerprintsOfAnother(t *testing.T) {
 	f.extendTrunk("busy", 1, 100)
 	// These pages stand for 2.6 million later edits of other documents.
 	require.NoError(t, f.db.commitKeys(func(batch kv.Batch) {
-		value := make([]byte, pageHeaderBytes+pageBytes)
+		value := make([]byte, layout.PageHeaderBytes+pageBytes)
 		_, _ = rand.NewChaCha8([32]byte{}).Read(value)
 		for index := range busyBytes / pageBytes {
 			batch.Set(f.db.space.AppendFingerprintKey(nil, fmt.Sprint("busy-", index), 0), value)
@@ -37,9 +39,22 @@ func TestBusyDocumentsDoNotEvictFingerprintsOfAnother(t *testing.T) {
 	requireEqual(t, "pruned revision is missing", f.isMissing(newPathEdit(t, "quiet", "trunk", 5, 5)), false)
 }
 
-func TestDocumentKeepsItsLatestFingerprints(t *testing.T) {
-	const keptCount, lastGeneration, step = (maxDocumentBlocks - 1) * blockGenerations, 20_000, 500
-	f := newFingerprintFixture(t, 1<<30)
+func TestFingerprintsExpireOnlyWhenOldInBothTimeAndGenerations(t *testing.T) {
+	const keptCount, lastGeneration, step = (minDocumentBlocks - 1) * blockGenerations, 20_000, 500
+	f := newServerFixture(t, ProfileServer)
+	require.NoError(t, f.db.SetRevsLimit(10))
+	isMissing := func(generation uint64) bool {
+		return f.isMissing(newPathEdit(t, "order", "trunk", generation, generation))
+	}
+	extendAfterRetention := func(generation uint64) {
+		require.NoError(t, f.db.read(func(r *reader) error {
+			value, err := r.readValue(f.db.buildGapKey("order"))
+			record := decodeGapRecord(value)
+			record.markTime -= uint64(fingerprintRetention / time.Second)
+			return errors.Join(err, f.db.commitKeys(func(batch kv.Batch) { batch.Set(f.db.buildGapKey("order"), record.encode()) }))
+		}))
+		f.apply(newPathEdit(t, "order", "trunk", generation, generation-step, "crew"))
+	}
 	for generation := uint64(step); generation <= lastGeneration; generation += step {
 		f.apply(newPathEdit(t, "order", "trunk", generation, max(1, generation-step), "crew"))
 		if generation == lastGeneration/2 {
@@ -47,10 +62,14 @@ func TestDocumentKeepsItsLatestFingerprints(t *testing.T) {
 			f.apply(newPathEdit(t, "order", "inflated", 1<<40+20, 1<<40, "crew"))
 		}
 	}
+	requireEqual(t, "generation 5 is missing within the retention", isMissing(5), false)
+
+	extendAfterRetention(lastGeneration + step)
+	extendAfterRetention(lastGeneration + 2*step)
 	pageCount, _ := f.measureKeys(layout.KindFingerprints)
-	requireEqual(t, "page count", pageCount, maxDocumentBlocks)
-	for generation, isMissing := range map[uint64]bool{5: true, lastGeneration - keptCount + 2*blockGenerations: false, lastGeneration - 30*300: false} {
-		requireEqual(t, fmt.Sprint("generation ", generation, " is missing"), f.isMissing(newPathEdit(t, "order", "trunk", generation, generation)), isMissing)
+	requireEqual(t, "page count", pageCount, minDocumentBlocks)
+	for generation, isExpired := range map[uint64]bool{5: true, lastGeneration + 2*step - keptCount + 2*blockGenerations: false, lastGeneration - 30*300: false} {
+		requireEqual(t, fmt.Sprint("generation ", generation, " is missing"), isMissing(generation), isExpired)
 	}
 }
 

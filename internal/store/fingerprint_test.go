@@ -35,18 +35,39 @@ func (f *fixture) isMissing(edit Edit) bool {
 	return len(diffs[0].Missing) == 1
 }
 
+// loseFingerprints deletes the fingerprints and the gap record of id.
+func (f *fixture) loseFingerprints(id string) {
+	f.t.Helper()
+	require.NoError(f.t, f.db.update([]string{id}, new(durabilityPoint), func(t *transaction) error {
+		t.deleteFingerprints(id)
+		return nil
+	}))
+}
+
 func TestPrunedRevisionWithoutDotsIsRecognized(t *testing.T) {
-	for budgetBytes, expectedLeafCount := range map[int64]int{0: 2, -1: 3} {
-		f := newFingerprintFixture(t, budgetBytes)
+	for losesFingerprints, expectedLeafCount := range map[bool]int{false: 2, true: 3} {
+		f := newFingerprintFixture(t, 0)
 		f.extendTrunk("order", 1, 300)
 		f.crash(vfs.CrashCloneCfg{})
+		if losesFingerprints {
+			f.loseFingerprints("order")
+		}
 		stale, branch := newPathEdit(t, "order", "trunk", 60, 51, "crew"), newPathEdit(t, "order", "offline", 60, 59, "crew")
-		requireEqual(t, "stale revision is missing", f.isMissing(stale), budgetBytes < 0)
+		requireEqual(t, "stale revision is missing", f.isMissing(stale), losesFingerprints)
 		requireEqual(t, "new branch is missing", f.isMissing(branch), true)
 		f.apply(stale)
 		f.apply(branch)
 		requireEqual(t, "leaf count", len(f.getLeaves("order")), expectedLeafCount)
 	}
+}
+
+func TestPrunedChildOfAFalseConflictEndsThatConflict(t *testing.T) {
+	f := newFingerprintFixture(t, 0)
+	f.apply(newPathEdit(t, "order", "trunk", 3, 3, "crew"))
+	f.apply(newPathEdit(t, "order", "trunk", 40, 4, "crew"))
+	requireEqual(t, "leaf count beside a truncated path", len(f.getLeaves("order")), 2)
+	f.apply(newPathEdit(t, "order", "trunk", 4, 3, "crew"))
+	requireEqual(t, "leaf count", len(f.getLeaves("order")), 1)
 }
 
 func TestEveryPrunedRevisionHasFingerprint(t *testing.T) {
@@ -117,6 +138,16 @@ func TestOldestFingerprintsAreEvicted(t *testing.T) {
 	requireEqual(t, "newest is missing", f.isMissing(newPathEdit(t, fmt.Sprint("order", documentCount-1), "trunk", 5, 5)), false)
 }
 
+func TestEvictionBeforeTheLinkIsRestoredKeepsFingerprintsOfOwnEdits(t *testing.T) {
+	f := newFingerprintFixture(t, -1)
+	require.NoError(t, f.db.PutMetadata(MetadataEntry{Key: SyncStatusKey, Value: []byte("{}")}))
+	f.db.SetUploadedSequence(0)
+	f.extendTrunk("order", 1, 50)
+	f.reopen()
+	require.NoError(t, f.db.fingerprints.evictDocuments())
+	requireEqual(t, "pruned edit is missing", f.isMissing(newPathEdit(t, "order", "trunk", 5, 5)), false)
+}
+
 func TestFingerprintsOfManyBranchesAreKept(t *testing.T) {
 	const branchCount = 300
 	f := newFingerprintFixture(t, 1<<20)
@@ -148,7 +179,7 @@ func TestEvictionKeepsAncestorsOfRecentPages(t *testing.T) {
 	f.apply(newPathEdit(t, "hot", "recent", 70, 1, "crew"))
 	f.options.FingerprintBytes = 8 << 10
 	f.reopen()
-	require.NoError(t, f.db.fingerprints.evictPages())
+	require.NoError(t, f.db.fingerprints.evictDocuments())
 	requireEqual(t, "oldest is missing", f.isMissing(newPathEdit(t, "cold0", "trunk", 5, 5)), true)
 	requireEqual(t, "newest is missing", f.isMissing(newPathEdit(t, "hot", "recent", 5, 5)), false)
 }

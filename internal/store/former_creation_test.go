@@ -4,7 +4,6 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -16,18 +15,15 @@ func (f *fixture) newReplacedHandle(formerChannel string) *Handle {
 }
 
 func TestFormerGrantsAllowABranchWithoutAParent(t *testing.T) {
-	f := newFixture(t)
+	f := newServerFixture(t, ProfileServer)
 	f.put("order", "open", "former")
 	edit := newEdit("order", noParent, "done", "former")
-	if _, err := f.newReplacedHandle("foreign").WriteBranch(edit); !errors.Is(err, ErrConflict) {
-		t.Errorf("WriteBranch() = %v for a credential that never read the document, expected ErrConflict", err)
-	}
 	for range 2 {
-		_, err := f.newReplacedHandle("former").WriteBranch(edit)
+		_, err := f.newReplacedHandle("former").WriteWithoutHistory(edit, ErrForbidden)
 		require.NoError(t, err)
 		requireEqual(t, "leaf count", len(f.getLeaves("order")), 2)
 	}
-	_, _ = f.newReplacedHandle("former").WriteBranch(newEdit("order", noParent, "moved", "current")) // Only the access is checked.
+	_, _ = f.newReplacedHandle("former").WriteWithoutHistory(newEdit("order", noParent, "moved", "current"), ErrForbidden) // Only the access is checked.
 	if err := f.newReplacedHandle("former").View("order", func(*Document) error { return nil }); !errors.Is(err, ErrNotFound) {
 		t.Errorf("View() = %v, expected ErrNotFound", err)
 	}
@@ -35,16 +31,60 @@ func TestFormerGrantsAllowABranchWithoutAParent(t *testing.T) {
 
 // RxDB sends a document that it has created offline as an ordinary edit.
 func TestFormerGrantsAllowAnOfflineCreationWithoutARevision(t *testing.T) {
-	knownbug.ExpectFailure(t, 242, "forbidden")
-	_, err := writeEdit(newFixture(t).newReplacedHandle("former"), newEdit("order", noParent, "open", "former"))
+	f := newServerFixture(t, ProfileServer)
+	edit := newEdit("order", noParent, "open", "former")
+	if _, err := f.newReplacedHandle("foreign").WriteWithoutHistory(edit, ErrForbidden); !errors.Is(err, ErrForbidden) {
+		t.Errorf("WriteWithoutHistory() = %v for a credential that never had the grant, expected ErrForbidden", err)
+	}
+	for range 2 {
+		_, err := f.newReplacedHandle("former").WriteWithoutHistory(edit, ErrForbidden)
+		require.NoError(t, err)
+		requireEqual(t, "leaf count", len(f.getLeaves("order")), 1)
+	}
+}
+
+func TestFormerGrantsAllowAnEditButNoDeletionOfAReadableDocument(t *testing.T) {
+	f := newServerFixture(t, ProfileServer)
+	h := f.Database().WithAccess(Access{Name: "device", Read: []string{"former"}}).WithFormerAccess(func() ([]Access, error) {
+		return []Access{{Read: []string{"former"}, Write: []string{"former"}}}, nil
+	})
+	edited, err := h.WriteWithoutHistory(newEdit("order", f.put("order", "open", "former"), "done", "former"), ErrForbidden)
 	require.NoError(t, err)
+	if _, err := h.WriteWithoutHistory(Edit{ID: "order", Parent: edited, Deleted: true}, ErrForbidden); !errors.Is(err, ErrConflict) {
+		t.Errorf("WriteWithoutHistory() = %v for a deletion, expected ErrConflict", err)
+	}
+	requireEqual(t, "leaf count", len(f.getLeaves("order")), 1)
 }
 
 // A migration has brought only the document's latest channel.
-func TestFormerHolderOfAMigratedDocumentCanWriteABranch(t *testing.T) {
-	knownbug.ExpectFailure(t, 242, ErrConflict.Error())
-	f := newFixture(t)
+func TestEditWithoutAHistoryOfAMigratedDocumentWaitsInTheQuarantine(t *testing.T) {
+	f := newServerFixture(t, ProfileServer)
 	f.apply(newPathEdit(t, "order", "migrated", 3, 1, "new"))
-	_, err := f.newReplacedHandle("former").WriteBranch(newEdit("order", noParent, "done", "current"))
-	require.NoError(t, err)
+	for range 2 {
+		_, err := f.newReplacedHandle("former").WriteWithoutHistory(newEdit("order", noParent, "done", "current"), ErrForbidden)
+		require.NoError(t, err)
+		requireEqual(t, "leaf count", len(f.getLeaves("order")), 1)
+		requireEqual(t, "pending record count", len(f.Database().pending.listForDocument("order")), 1)
+	}
+}
+
+func TestEditUnderAFormerGrantDoesNotReplaceADepotsCreation(t *testing.T) {
+	for _, channels := range [][]string{{"former"}, {"first", "former"}} {
+		hub, depot := newHub(t), newServerFixture(t, ProfileDepot)
+		require.NoError(t, depot.db.SetSubscription(channels))
+		for _, channel := range channels {
+			depot.put("a", channel, channel)
+		}
+		tablet := newSubscriber(t, depot, "former")
+		tablet.put("a", "offline", "former")
+		depot.put("a", "later", "former")
+		present := Access{Name: "device", Read: []string{"current"}, Write: []string{"current", "first", "former"}}
+		server := hub.db.WithAccess(present).WithFormerAccess(func() ([]Access, error) {
+			return []Access{{Name: "device", Read: []string{"former"}, Write: present.Write}}, nil
+		})
+		copyDocument(t, tablet.Handle, server, "a", false)
+		require.NoError(t, copyDocument(t, depot.Handle, hub.db.WithAccess(Access{Name: "depot", Read: channels, WriteAll: true}), "a", false).Err)
+		require.NoError(t, copyDocument(t, tablet.Handle, server, "a", false).Err)
+		requireEqual(t, "leaf count", len(hub.getLeaves("a")), 2)
+	}
 }

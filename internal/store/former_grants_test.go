@@ -12,7 +12,7 @@ func buildAccess(channels ...string) Access {
 }
 
 func TestFormerAccessDoesNotCombineWithTheCurrent(t *testing.T) {
-	hub := newFixture(t)
+	hub := newHub(t)
 	hub.put("a", "1", "old")
 	tablet := newSubscriber(t, hub, "old")
 	server := hub.db.WithAccess(buildAccess("new")).WithFormerAccess(func() ([]Access, error) { return []Access{buildAccess("old")}, nil })
@@ -30,7 +30,7 @@ func TestFormerAccessDoesNotCombineWithTheCurrent(t *testing.T) {
 }
 
 func TestStateWithoutNewEditsIsNotRefused(t *testing.T) {
-	hub := newFixture(t)
+	hub := newHub(t)
 	hub.put("a", "1", "old")
 	tablet, server := newSubscriber(t, hub, "old"), hub.db.WithAccess(buildAccess("new"))
 	hub.put("a", "2", "old")
@@ -40,7 +40,7 @@ func TestStateWithoutNewEditsIsNotRefused(t *testing.T) {
 }
 
 func TestDepotCannotForwardADeletedClaimOfAForeignDocument(t *testing.T) {
-	hub, depot := newFixture(t), newFixture(t)
+	hub, depot := newHub(t), newDepot(t)
 	hub.put("a", "1", "foreign")
 	depot.apply(Edit{ID: "a", Parent: depot.put("a", "claim", "crew"), Deleted: true})
 	server := hub.db.WithAccess(Access{Name: "depot", Read: []string{"crew"}, WriteAll: true})
@@ -48,7 +48,7 @@ func TestDepotCannotForwardADeletedClaimOfAForeignDocument(t *testing.T) {
 }
 
 func TestWideDocumentOmitsASupersededChannel(t *testing.T) {
-	hub := newFixture(t)
+	hub := newHub(t)
 	for index := range 40 {
 		hub.addBranch("a", []string{"crew"}, fmt.Sprint("1-", index))
 	}
@@ -63,7 +63,7 @@ func TestWideDocumentOmitsASupersededChannel(t *testing.T) {
 }
 
 func TestFormerGrantsAllowStagedBodies(t *testing.T) {
-	hub := newFixture(t)
+	hub := newHub(t)
 	server := hub.db.WithAccess(buildAccess("new")).WithFormerAccess(func() ([]Access, error) { return []Access{buildAccess("old")}, nil })
 	for channel, expected := range map[string]error{"old": nil, "other": ErrForbidden} {
 		revision := hub.put(channel, "1", channel)
@@ -72,7 +72,7 @@ func TestFormerGrantsAllowStagedBodies(t *testing.T) {
 }
 
 func TestStateWithoutNewEditsSupersedesAPrunedAncestor(t *testing.T) {
-	hub, tablet := newFixture(t), newFixture(t)
+	hub, tablet := newHub(t), newFixture(t)
 	require.NoError(t, tablet.db.SetSubscription([]string{"crew"}))
 	require.NoError(t, tablet.db.SetRevsLimit(1))
 	ancestor := hub.put("a", "1", "crew")
@@ -80,7 +80,8 @@ func TestStateWithoutNewEditsSupersedesAPrunedAncestor(t *testing.T) {
 	tablet.put("a", "mistyped", "crew", "typo")
 	tablet.put("a", "corrected", "crew")
 	server := hub.db.WithAccess(buildAccess("crew"))
-	require.NoError(t, copyDocument(t, tablet.Handle, server, "a", false).Err)
+	withoutFingerprints := readTransfer(t, tablet.Handle, TransferRequest{ID: "a", HaveSet: getHaveSet(t, server, "a")}, nil)
+	require.NoError(t, mergeIncoming(t, server, Incoming{ID: "a", Transfer: withoutFingerprints.Data}, false).Err)
 	require.NoError(t, copyDocument(t, server, tablet.Handle, "a", true).Err)
 	requireEqual(t, "summary", tablet.getVersionVector("a"), hub.getVersionVector("a"))
 
@@ -100,7 +101,7 @@ func TestForwardedTombstoneKeepsItsChannels(t *testing.T) {
 		"reader": {Read: []string{"crew", "other"}, Write: []string{"crew"}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			hub, forwarder := newFixture(t), newFixture(t)
+			hub, forwarder := newHub(t), newDepot(t)
 			forwarder.apply(Edit{ID: "a", Parent: forwarder.put("a", "1", "other"), Deleted: true})
 			server := hub.db.WithAccess(access)
 			require.ErrorIs(t, copyDocument(t, forwarder.Handle, server, "a", false).Err, ErrForbidden)
@@ -119,7 +120,7 @@ func TestDepotDoesNotRouteATombstoneOfALostGrant(t *testing.T) {
 }
 
 func TestTombstoneThatArrivedThroughADepotIsNotRefused(t *testing.T) {
-	hub, tablet := newFixture(t), newFixture(t)
+	hub, tablet := newHub(t), newFixture(t)
 	hub.put("a", "1", "foreign")
 	tablet.apply(Edit{ID: "a", Parent: tablet.put("a", "claim", "crew"), Deleted: true})
 	server := hub.db.WithAccess(buildAccess("crew"))
@@ -131,21 +132,29 @@ func TestTombstoneThatArrivedThroughADepotIsNotRefused(t *testing.T) {
 	requireEqual(t, "feed of the omitted channel", scanAll(t, hub.Handle, "crew"), nil)
 }
 
-func TestFormerAccessDoesNotAcceptATombstoneOfACurrentChannel(t *testing.T) {
-	hub, tablet := newFixture(t), newFixture(t)
+// The former grant permits the edit, and the present one the channel. Neither permits both.
+func TestFormerAccessDoesNotMoveADocumentIntoACurrentChannel(t *testing.T) {
+	hub, tablet := newHub(t), newFixture(t)
 	hub.put("foreign", "1", "old")
 	server := hub.db.WithAccess(buildAccess("new")).WithFormerAccess(func() ([]Access, error) { return []Access{buildAccess("old")}, nil })
 	tablet.apply(Edit{ID: "foreign", Parent: tablet.put("foreign", "claim", "new"), Deleted: true})
 	require.ErrorIs(t, copyDocument(t, tablet.Handle, server, "foreign", false).Err, ErrForbidden)
+	hub.requireCurrentChannels("foreign", "old")
+	requireEqual(t, "feed of the current channel", scanAll(t, hub.Handle, "new"), nil)
+	requireEqual(t, "transfer", readTransfer(t, server, TransferRequest{ID: "foreign"}, nil), Transfer{})
 }
 
 func TestDepotDoesNotNarrowTheChannelsOfATombstone(t *testing.T) {
-	hub, depot := newFixture(t), newFixture(t)
+	hub, depot := newHub(t), newDepot(t)
 	server := hub.db.WithAccess(Access{Read: []string{"crew"}, Write: []string{"crew"}, Tier: TierDepot})
 	depot.apply(Edit{ID: "shared", Parent: depot.put("shared", "1", "crew", "other"), Deleted: true})
 	require.ErrorIs(t, copyDocument(t, depot.Handle, server, "shared", false).Err, ErrForbidden)
+}
 
-	depot.put("corrected", "1", "crew", "typo")
-	depot.apply(Edit{ID: "corrected", Parent: depot.put("corrected", "2", "crew"), Deleted: true})
-	require.NoError(t, copyDocument(t, depot.Handle, server, "corrected", false).Err)
+func TestDeletedCreationGetsItsCorrectedChannels(t *testing.T) {
+	hub, tablet := newHub(t), newFixture(t)
+	tablet.put("a", "1", "crew", "typo")
+	tablet.apply(Edit{ID: "a", Parent: tablet.put("a", "2", "crew"), Deleted: true})
+	require.NoError(t, copyDocument(t, tablet.Handle, hub.db.WithAccess(buildAccess("another", "crew")), "a", false).Err)
+	hub.requireCurrentChannels("a", "crew")
 }

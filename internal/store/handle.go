@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/portmere/coppice/internal/shard"
 	"github.com/portmere/coppice/internal/store/layout"
 )
 
@@ -11,28 +12,24 @@ import (
 // All methods are safe for concurrent use.
 //
 // A document is readable if its current channel set meets the Read channels; any other document is
-// indistinguishable from a missing one. checkWriteRules holds the write rules.
+// indistinguishable from a missing one. Package routing holds the write rules.
 type Handle struct {
 	database    *Database
 	access      Access
 	read, write layout.ChannelSet
-	// readsHidden is set by WithHidden, and omitsChannels by retryWithFormerGrants.
-	readsHidden, omitsChannels bool
-	// holderProofs is set by withHolderProofs.
-	holderProofs map[string]*holderProof
-	// appliesPendingRevision is set by applyPendingRevision, and hasFetchedHistory by withFetchedHistory.
-	appliesPendingRevision, hasFetchedHistory bool
-	// hasEarlierReleaseSender is set by WithEarlierReleaseSender.
-	hasEarlierReleaseSender bool
+	// shard is that of the database, or is set by WithShard.
+	shard shard.Shard
+	// readsHidden is set by WithHidden.
+	readsHidden bool
+	// omitsRouting is set by WithoutRouting.
+	omitsRouting bool
 	// withholdsUnrecovered is set by WithoutUnrecovered.
 	withholdsUnrecovered bool
-	// current is the Handle with the credential's present grants, if those of this one are former ones.
-	current *Handle
 	// omitsRemovalsThrough is set by WithoutPastRemovals.
 	omitsRemovalsThrough uint64
-	// findAttestations and listFormerAccess may be nil.
-	listFormerAccess func() ([]Access, error)
-	findAttestations func(id string) []Attestation
+	// listFormerAccess and listHistoryAccess may be nil.
+	listFormerAccess, listHistoryAccess func() ([]Access, error)
+	replay                              replayOptions
 	// staleReadPolicy is nil unless the database is incomplete.
 	staleReadPolicy *StaleReadPolicy
 }
@@ -40,7 +37,7 @@ type Handle struct {
 // WithAccess returns a Handle that is limited to access.
 func (d *Database) WithAccess(access Access) *Handle {
 	return &Handle{
-		database: d, access: access,
+		database: d, access: access, shard: d.partitioning.ownShard,
 		read: layout.NewChannelSet(access.Read, access.ReadAll), write: layout.NewChannelSet(access.Write, access.WriteAll),
 	}
 }
@@ -65,86 +62,65 @@ func (h *Handle) canRead(document *layout.Header) bool {
 	return document.Exists() && !h.isRemoved(document) && h.read.MeetsCurrentChannels(document.Channels)
 }
 
-// channelHistory is what the write rules know about a document.
-type channelHistory struct {
-	id       string
-	exists   bool
-	channels layout.ChannelList
-}
-
-func (c *change) getStoredHistory() channelHistory {
-	return channelHistory{c.id, c.previous.Exists(), c.previous.Channels}
-}
-
-// checkWriteRules decides on a write that routes a document to channels.
-//
-// The history of an existing document must meet both Read and Write, and every channel that is new
-// to it must be in Write. WriteAll may write any document, because a depot forwards edits from any
-// tablet. But it may add no channel to one that it could never read: the depot takes such a document
-// for new, so any tablet could claim it.
-func (h *Handle) checkWriteRules(history channelHistory, channels []string) error {
-	if !h.access.WriteAll && len(h.write) == 0 {
+// checkWriteRules refuses a change that names channels, by the stored header of the document id alone. Unless h has WriteAll, the history
+// of an existing document must meet both Read and Write, and every channel that is new to it must be in Write.
+func (h *Handle) checkWriteRules(id string, stored *layout.Header, channels []string) error {
+	switch {
+	case h.access.WriteAll:
+		return nil
+	case len(h.write) == 0:
 		return fmt.Errorf("%w: the credential has no write grant", ErrForbidden)
-	}
-	if len(channels) > 0 && len(history.channels) > 0 {
-		known := layout.NewChannelSet(history.channels.GetHistory(), false)
-		channels = slices.DeleteFunc(slices.Clone(channels), func(channel string) bool { return known.Contains([]byte(channel)) })
-	}
-	isForeign := history.exists && (!h.read.MeetsHistory(history.channels) || !h.write.MeetsHistory(history.channels))
-	if proof := h.holderProofs[history.id]; proof != nil && len(h.selectOwnChannels(proof.channels)) > 0 {
-		isForeign = false
-	}
-	if isForeign && (!h.access.WriteAll || len(channels) > 0) {
-		return fmt.Errorf("%w: document %q is outside the granted channels", ErrForbidden, history.id)
+	case stored.Exists() && (!h.read.MeetsHistory(stored.Channels) || !h.write.MeetsHistory(stored.Channels)):
+		return fmt.Errorf("%w: document %q is outside the granted channels", ErrForbidden, id)
 	}
 	for _, channel := range channels {
-		if !h.write.Contains([]byte(channel)) {
+		if !h.write.Contains([]byte(channel)) && !(layout.ChannelSet{channel: {}}).MeetsHistory(stored.Channels) {
 			return fmt.Errorf("%w: no write grant for channel %q", ErrForbidden, channel)
 		}
-	}
-	if !history.exists && !h.access.WriteAll && len(channels) > 0 && !slices.ContainsFunc(channels, h.isVerifiableChannel) {
-		return fmt.Errorf("%w: new document %q needs a channel that the credential reads or this server holds", ErrForbidden, history.id)
 	}
 	return nil
 }
 
-// isVerifiableChannel reports whether a document in channel is safe to take for new, although an upstream
-// may have its id. Either this node would know of it, or the upstream requires channel in its history.
-func (h *Handle) isVerifiableChannel(channel string) bool {
-	return h.database.subscription.Load().Contains([]byte(channel)) || h.read.Contains([]byte(channel))
+// checkWrite refuses a write before the document is loaded, so that no other error describes the document to an outsider.
+func (h *Handle) checkWrite(c *change) error { return h.checkWriteRules(c.id, &c.previous, nil) }
+
+// checkTabletChange applies the grants of a tablet's client. A server judges the result by those of the tablet.
+func (h *Handle) checkTabletChange(c *change, channels []string) error {
+	if len(channels) == 0 && !h.access.WriteAll && len(c.getHistory()) == 0 {
+		return fmt.Errorf("%w: new document %q needs a granted channel", ErrForbidden, c.id)
+	}
+	return h.checkWriteRules(c.id, &c.previous, channels)
 }
 
-// checkChannels applies the write rules to the stored history, and if they refuse, to the attested one.
-func (h *Handle) checkChannels(c *change, channels []string) error {
-	if h.isTrusted() {
-		return nil
+// restrictScope returns the channels of scope that h may read. A nil scope is every channel.
+func (h *Handle) restrictScope(scope []string) layout.ChannelSet {
+	// The scope of a gateway's session is usually its grants, whose thousands of channels each page would otherwise hash again.
+	if scope == nil || h.read != nil && slices.Equal(scope, h.access.Read) {
+		return h.read
 	}
-	err := h.checkWriteRules(c.getStoredHistory(), channels)
-	if err != nil && h.findAttestations != nil {
-		return h.checkWriteRules(h.findAttestedHistory(c), channels)
-	}
-	return err
+	return layout.NewChannelSet(scope, false).Intersect(h.read)
 }
 
-// checkWrite refuses a write before the document is loaded. checkAddedChannels must follow.
-func (h *Handle) checkWrite(c *change) error { return h.checkChannels(c, nil) }
-
-// checkAddedChannels also requires a new document to have a channel.
-func (h *Handle) checkAddedChannels(c *change, channels []string) error {
-	if len(channels) == 0 && !h.access.WriteAll && h.holderProofs[c.id] == nil && len(c.getHistory()) == 0 {
-		attested := h.findAttestedHistory(c)
-		if len(attested.channels) == 0 {
-			return fmt.Errorf("%w: new document %q needs a granted channel", ErrForbidden, c.id)
+// expandCursors applies expandChannel to each of cursors. channels is nil if the result covers the whole feed.
+func (h *Handle) expandCursors(cursors []Cursor) (expanded []Cursor, channels layout.ChannelSet, _ error) {
+	if h.read != nil && slices.EqualFunc(cursors, h.access.Read, func(cursor Cursor, name string) bool { return cursor.Channel == name && name != "" }) {
+		return cursors, h.read, nil // as in restrictScope
+	}
+	expanded, channels = make([]Cursor, 0, len(cursors)), make(layout.ChannelSet, len(cursors))
+	for _, cursor := range cursors {
+		names, err := h.expandChannel(cursor.Channel)
+		if err != nil {
+			return nil, nil, err
 		}
-		return h.checkWriteRules(attested, nil)
+		for _, name := range names {
+			expanded = append(expanded, Cursor{Channel: name, After: cursor.After})
+			channels[name] = struct{}{}
+		}
 	}
-	if err := h.checkConfirmedHistory(c); err != nil {
-		return err
+	if channels.Contains(nil) {
+		channels = nil
 	}
-	if isGranted := h.buildGrantCheck(c); h.holderProofs[c.id] != nil {
-		channels = slices.DeleteFunc(slices.Clone(channels), func(channel string) bool { return !isGranted(channel) })
-	}
-	return h.checkChannels(c, channels)
+	return expanded, channels, nil
 }
 
 // expandChannel returns the index channels that cover channel for h. The empty channel is everything readable.

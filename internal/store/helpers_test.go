@@ -201,9 +201,22 @@ func mergeIncoming(t testing.TB, target *Handle, incoming Incoming, fromUpstream
 // copyDocument transfers id from source to target, as the sync layer does.
 func copyDocument(t testing.TB, source, target *Handle, id string, fromUpstream bool) MergeResult {
 	t.Helper()
-	transfer := readTransfer(t, source, TransferRequest{ID: id, HaveSet: getHaveSet(t, target, id)}, nil)
-	require.NoError(t, transfer.Err)
-	return mergeIncoming(t, target, Incoming{ID: id, Transfer: transfer.Data, Removal: transfer.Removal}, fromUpstream)
+	mergeReply := func(haveSet []byte) MergeResult {
+		transfer := readTransfer(t, source, TransferRequest{ID: id, HaveSet: haveSet}, nil)
+		require.NoError(t, transfer.Err)
+		results, err := target.Merge(MergeBatch{
+			Origin: 7, FromUpstream: fromUpstream, RequiresFingerprints: true, Documents: []Incoming{{ID: id, Transfer: transfer.Data, Removal: transfer.Removal}},
+		})
+		require.NoError(t, errors.Join(err, target.Database().WaitUntilDurable()))
+		return results[0]
+	}
+	result := mergeReply(getHaveSet(t, target, id))
+	if errors.Is(result.Err, revtree.ErrFingerprintsOmitted) {
+		request, err := target.BuildFingerprintRequest(id, getHaveSet(t, target, id), nil)
+		require.NoError(t, err)
+		result = mergeReply(request)
+	}
+	return result
 }
 
 // requireEqual compares the printed forms, so nil and empty slices are equal.

@@ -32,17 +32,9 @@ func (c *change) setHidden(isHidden bool, origin uint64) (isChanged bool) {
 	return true
 }
 
-// findRemovedVersionVector returns the version vector with which c is known to have left the subscription, or
-// nil if c is visible or absent.
-func (c *change) findRemovedVersionVector(marker *refetchRequest) revtree.VersionVector {
-	switch {
-	case c.isHidden:
-		return marker.announced.Union(c.refetch.announced)
-	case c.state.LeafCount() == 0:
-		return c.evictedVersion
-	default:
-		return nil
-	}
+// isRemoved reports whether the loaded document c is hidden, or was dropped after a removal.
+func (c *change) isRemoved() bool {
+	return c.isHidden || c.state.LeafCount() == 0 && len(c.evictedVersion) > 0
 }
 
 // resolveParent is State.ResolveParent, except that a hidden state has no leaf to extend.

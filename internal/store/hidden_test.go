@@ -56,20 +56,56 @@ func TestRepeatedCreationOverAHiddenDocumentIsAnotherBranch(t *testing.T) {
 	}
 }
 
+// requireForwardedEdit requires that depot shows nothing of "a", and delivers revision to hub in a pending record.
+func requireForwardedEdit(t *testing.T, depot, hub *fixture, revision revtree.RevisionID) {
+	t.Helper()
+	depot.reopen()
+	requireEqual(t, "visible leaves", depot.getLeaves("a"), nil)
+	require.NoError(t, forwardRecords(t, depot, hub, crewAccess))
+	requireEqual(t, "the hub has the revision", slices.Contains(hub.getLeaves("a"), revision), true)
+	hub.requireCurrentChannels("a", "third")
+}
+
 func TestStockDevicesEditDoesNotReturnARemovedDocument(t *testing.T) {
 	for _, isDropped := range []bool{false, true} {
 		hub, depot, first := newDepotAfterRemoval(t, isDropped)
 		edit := newEdit("a", noParent, "offline", "crew")
 		edit.Path = append(parsePath(t, "2-offline"), first)
-		requireHiddenUpload(t, depot, hub, depot.apply(edit))
+		revision, err := writeEdit(depot.db.WithAccess(crewAccess), edit)
+		require.NoError(t, err)
+		requireForwardedEdit(t, depot, hub, revision)
 	}
 }
 
-func TestClientReturnsARemovedDocumentWithALaterAssignment(t *testing.T) {
+func TestStalePushDoesNotMakeARemovedDocumentVisible(t *testing.T) {
+	for _, isDropped := range []bool{false, true} {
+		hub, depot := newHub(t), newDepot(t)
+		hub.put("a", "1", "other")
+		hub.put("a", "2", "crew")
+		copyDocument(t, hub.Handle, depot.Handle, "a", true)
+		hub.put("a", "3", "crew")
+		tablet := newSubscriber(t, hub, "crew")
+		hub.put("a", "4", "third")
+		if isDropped {
+			sendRemoval(t, hub.Handle, depot, true)
+		} else {
+			hideDocument(t, hub, depot)
+		}
+		require.NoError(t, pushWholeState(t, tablet.Handle, depot.db.WithAccess(crewAccess), "a").Err)
+		requireEqual(t, "leaves after a stale push", depot.getLeaves("a"), nil)
+		edited := tablet.put("a", "offline", "crew")
+		require.NoError(t, pushWholeState(t, tablet.Handle, depot.db.WithAccess(crewAccess), "a").Err)
+		requireForwardedEdit(t, depot, hub, edited)
+	}
+}
+
+func TestOnlyAnUpstreamReturnsARemovedDocument(t *testing.T) {
 	for _, isDropped := range []bool{false, true} {
 		hub, depot, _ := newDepotAfterRemoval(t, isDropped)
 		returned := hub.put("a", "returned", "crew")
-		copyDocument(t, newSubscriber(t, hub, "crew").Handle, depot.Handle, "a", false)
+		require.NoError(t, pushWholeState(t, newSubscriber(t, hub, "crew").Handle, depot.db.WithAccess(crewAccess), "a").Err)
+		requireEqual(t, "leaves after a client's push", depot.getLeaves("a"), nil)
+		require.NoError(t, copyDocument(t, hub.Handle, depot.Handle, "a", true).Err)
 		requireEqual(t, "leaves", depot.getLeaves("a"), []revtree.RevisionID{returned})
 	}
 }

@@ -30,6 +30,9 @@ func (s *Store) ReleaseMemory(ctx context.Context) error {
 		if err := e.FlushMemtable(ctx); err != nil {
 			return err
 		}
+		if err := e.DropInitialMemtables(ctx); err != nil {
+			return err
+		}
 		e.releasedWriteBytes.Store(e.countWrittenBytes())
 	}
 	// A sync.Pool keeps its buffers until the second collection.

@@ -58,6 +58,15 @@ func (w *indexWriter) sortOperations() {
 	slices.SortFunc(w.operations, func(a, b indexOperation) int { return bytes.Compare(a.key, b.key) })
 }
 
+// estimateBytes returns about what flush adds to a batch, with a margin that lets the next commit reuse its buffer.
+func (w *indexWriter) estimateBytes() (byteCount int) {
+	const operationOverheadBytes = 8
+	for index := range w.operations {
+		byteCount += operationOverheadBytes + len(w.operations[index].key) + len(w.operations[index].value)
+	}
+	return byteCount + byteCount/8
+}
+
 // flush adds the operations to batch in order. Provisional sequences follow lastSequence.
 func (w *indexWriter) flush(batch kv.Batch, lastSequence uint64) {
 	for index := 0; index < len(w.operations); index++ {

@@ -39,7 +39,7 @@ func (k *keyspaceStore) applyKeys(commit kv.Commit, fill func(kv.Batch)) error {
 		return err
 	}
 	defer k.engine.Release()
-	if err := k.engine.checkReserveWritable(); err != nil {
+	if err := k.engine.checkMetadataWritable(); err != nil {
 		return err
 	}
 	commit.Batch = k.engine.NewBatch()
@@ -75,6 +75,9 @@ func (k *keyspaceStore) WaitUntilDurable() error {
 func (k *keyspaceStore) EstimateFsyncDuration() time.Duration {
 	return k.engine.EstimateFsyncDuration()
 }
+
+// MeasureSlowDisk is kv.Engine.MeasureSlowDisk.
+func (k *keyspaceStore) MeasureSlowDisk() time.Duration { return k.engine.MeasureSlowDisk() }
 
 // raiseAlarm reports a condition that only a bug, a hostile peer or a memory snapshot can cause.
 func (k *keyspaceStore) raiseAlarm(message, id string) {

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/routing"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -45,8 +46,7 @@ func TestStockDeleteConflictIsFoundAcrossCommits(t *testing.T) {
 		}
 		_, err := hub.Write(append(edits, Edit{ID: "a", Deleted: true, Path: parsePath(t, "2-deleted", "1-root")}))
 		require.NoError(t, err)
-		// The leaves of a document that is new here may be those of a delete conflict that was resolved elsewhere.
-		hub.requireDeleteConflict("a", !isNew)
+		hub.requireDeleteConflict("a", true)
 	}
 }
 
@@ -59,15 +59,12 @@ func TestStockResolutionHasOneResultAcrossRequests(t *testing.T) {
 	}{
 		"the winner extends a stale leaf":    {true, false, "other", []string{"4-merged", "3-stale"}, false},
 		"the winner is a new branch":         {false, false, "other", []string{"3-merged", "2-stale", "1-root"}, false},
-		"the edit has the former channel":    {true, false, "crew", []string{"4-edit", "3-stale"}, true},
+		"the edit has the former channel":    {true, false, "crew", []string{"4-edit", "3-stale"}, false},
 		"the edit extends the deleted leaf":  {false, false, "other", []string{"3-edit", "2-moved", "1-root"}, true},
 		"the edit came after the other push": {false, true, "other", []string{"3-edit", "2-stale", "1-root"}, true},
 	} {
 		for _, interruption := range []string{"none", "restart", "second server", "merge of the winner", "merge of the tombstone"} {
 			isConcurrent := strings.HasPrefix(interruption, "merge")
-			if isConcurrent && test.hasStaleLeaf {
-				continue // The first server has opened a delete conflict, which only a write closes.
-			}
 			t.Run(name+"/"+interruption, func(t *testing.T) {
 				hub, second := newServerFixture(t, ProfileServer), newServerFixture(t, ProfileServer)
 				copyState := func(source, target *fixture) {
@@ -99,6 +96,11 @@ func TestStockResolutionHasOneResultAcrossRequests(t *testing.T) {
 				} else if interruption != "none" {
 					hub, second = second, hub
 				}
+				if isConcurrent { // The replicator starts anew at a server that lacks both leaves.
+					_, err := hub.db.WithAccess(buildAccess("other")).DiffRevisions([]RevisionsRequest{{ID: "a", Revisions: offered}})
+					require.NoError(t, err)
+					push(hub, tombstone)
+				}
 				push(hub, winner)
 				if interruption == "merge of the tombstone" {
 					copyState(second, hub)
@@ -107,14 +109,17 @@ func TestStockResolutionHasOneResultAcrossRequests(t *testing.T) {
 				copyState(second, hub)
 				for _, server := range []*fixture{hub, second} {
 					server.requireCurrentChannels("a", "other")
-					server.requireDeleteConflict("a", test.hasDeleteConflict)
+					require.NoError(t, server.View("a", func(d *Document) error {
+						requireEqual(t, "conflicts", d.State.Conflicts(), routing.Conflicts{HasDeleteConflict: test.hasDeleteConflict, HasChannelConflict: test.channel != "other"})
+						return nil
+					}))
 				}
 			})
 		}
 	}
 }
 
-func TestOfferedWinnerClosesNoOtherDeleteConflict(t *testing.T) {
+func TestOfferedWinnerClosesNoOtherConflict(t *testing.T) {
 	for name, interveningEdits := range map[string][]Edit{
 		"another edit":     {newStockEdit(t, []string{"crew"}, "2-edit", "1-root")},
 		"another deletion": {newStockEdit(t, []string{"crew"}, "4-created", "3-deleted"), newStockEdit(t, nil, "5-deleted", "4-created")},
@@ -131,7 +136,11 @@ func TestOfferedWinnerClosesNoOtherDeleteConflict(t *testing.T) {
 			for _, edit := range append(interveningEdits, winner) {
 				hub.apply(edit)
 			}
-			hub.requireDeleteConflict("a", true)
+			hub.requireDeleteConflict("a", name == "another deletion")
+			require.NoError(t, hub.View("a", func(d *Document) error {
+				requireEqual(t, "IsConflicted", d.State.IsConflicted(), true)
+				return nil
+			}))
 		})
 	}
 }

@@ -5,49 +5,34 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/portmere/coppice/internal/binread"
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/store/kv"
 	"github.com/portmere/coppice/internal/store/layout"
 )
 
-// localWriteCountKey is the metadata key that counts the changes of local documents. A salvage orders tables by it.
-const localWriteCountKey = "local-write-count"
-
-// localCountMarker precedes the write count in the value of a local document. Disk formats 1 to 3 have
-// none there, and no body starts with it.
-const localCountMarker = 0
-
 // localTombstone replaces the body of a deleted local document. A compaction would drop the deletion of
 // its key, and a salvage without a manifest could then revive the document from an obsolete table.
 const localTombstone = "\x00"
 
-// decodeLocalValue returns the writeCount 0 for a value that has none.
-func decodeLocalValue(value []byte) (body []byte, version, writeCount uint64, err error) {
-	d := binread.Decoder{Data: value}
-	if version = d.ReadUvarint(); len(d.Data) > 0 && d.Data[0] == localCountMarker {
-		d.Data = d.Data[1:]
-		writeCount = d.ReadUvarint()
-	}
-	return d.Data, version, writeCount, layout.CheckDecoded(&d, "local document")
-}
-
-// commitLocalChange passes the new write count to fill. That is at least the Unix time in milliseconds,
-// so it also grows after a rebuild that has lost localWriteCountKey.
-func (d *Database) commitLocalChange(fill func(batch kv.Batch, writeCount uint64)) error {
+// commitLocalChange passes the new write count to fill. That exceeds minCount and the Unix time in milliseconds,
+// so it also grows after a rebuild that has lost layout.LocalWriteCountKey.
+func (d *Database) commitLocalChange(minCount uint64, fill func(batch kv.Batch, writeCount uint64)) error {
 	var storedCount uint64
 	if d.localWriteCount.Load() == 0 {
-		value, err := d.GetMetadata(localWriteCountKey)
+		value, err := d.GetMetadata(layout.LocalWriteCountKey)
 		if err != nil {
 			return err
 		}
 		storedCount, _ = binary.Uvarint(value)
 	}
-	return d.commitDurably(func(batch kv.Batch) {
-		d.localWriteCount.Store(max(d.localWriteCount.Load(), storedCount, uint64(max(0, time.Now().UnixMilli()))) + 1) // under the commit lock
+	if err := d.commitKeys(func(batch kv.Batch) {
+		d.localWriteCount.Store(max(d.localWriteCount.Load(), storedCount, minCount, uint64(max(0, time.Now().UnixMilli()))) + 1) // under the commit lock
 		fill(batch, d.localWriteCount.Load())
-		d.addMetadata(batch, []MetadataEntry{{localWriteCountKey, binary.AppendUvarint(nil, d.localWriteCount.Load())}})
-	})
+		d.addMetadata(batch, []MetadataEntry{{layout.LocalWriteCountKey, binary.AppendUvarint(nil, d.localWriteCount.Load())}})
+	}); err != nil {
+		return err
+	}
+	return markUncertainWrite(d.WaitUntilDurable())
 }
 
 func (h *Handle) buildLocalKey(id string) []byte {
@@ -63,7 +48,7 @@ func (h *Handle) GetLocal(id string) (body []byte, version uint64, err error) {
 	if value == nil {
 		return nil, 0, ErrNotFound
 	}
-	body, version, _, err = decodeLocalValue(value)
+	body, version, _, err = layout.DecodeLocalValue(value)
 	if err == nil && string(body) == localTombstone {
 		return nil, 0, ErrNotFound
 	}
@@ -83,8 +68,12 @@ func (h *Handle) PutLocal(id string, body []byte, version uint64) error {
 }
 
 func (h *Handle) storeLocal(id string, body []byte, version uint64) error {
-	return h.database.commitLocalChange(func(batch kv.Batch, writeCount uint64) {
-		header := binary.AppendUvarint(append(binary.AppendUvarint(nil, version), localCountMarker), writeCount)
+	defer h.database.indexes.LockShared()()
+	if h.database.IsSealed() {
+		return ErrSealed
+	}
+	return h.database.commitLocalChange(0, func(batch kv.Batch, writeCount uint64) {
+		header := binary.AppendUvarint(append(binary.AppendUvarint(nil, version), layout.LocalCountMarker), writeCount)
 		batch.Set(h.buildLocalKey(id), append(header, body...))
 	})
 }

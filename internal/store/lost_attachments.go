@@ -14,6 +14,7 @@ import (
 	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store/kv"
 	"github.com/portmere/coppice/internal/store/layout"
 )
 
@@ -161,10 +162,6 @@ func (d *Database) AnnounceReplicaLoss() {
 
 var errReplicaLoss = errors.New("the hubs may hold less than was reported")
 
-func isLostBlob(err error) bool {
-	return errors.Is(err, blob.ErrNotFound) || errors.Is(err, blob.ErrCorruption)
-}
-
 // openBlob is Open with watchDamage.
 func (d *Database) openBlob(sha [32]byte) (*blob.Reader, error) {
 	content, err := d.blobs.Open(sha)
@@ -189,8 +186,10 @@ type damageReporter struct {
 
 func (r damageReporter) ReadAt(buffer []byte, offset int64) (int, error) {
 	count, err := r.source.ReadAt(buffer, offset)
-	if isLostBlob(err) {
+	if blob.IsLost(err) {
 		r.database.reportLostBlob(r.sha, err)
+	} else if errors.Is(err, blob.ErrUnavailable) {
+		err = kv.ClassifyError(err)
 	}
 	return count, err
 }
@@ -287,8 +286,8 @@ func (r *reader) isBlobLost(sha [32]byte, id string) (bool, error) {
 	if !r.database.blobs.IsAbsent(sha) {
 		return false, nil
 	}
-	for _, prefix := range []string{upstreamMarkerPrefix, missingMarkerPrefix} {
-		if hasMarker, err := r.containsKey(r.database.buildAttachmentKey(prefix, sha, id)); hasMarker || err != nil {
+	for _, prefix := range []string{layout.UpstreamMarkerPrefix, layout.MissingMarkerPrefix} {
+		if hasMarker, err := r.containsKey(r.database.space.BuildAttachmentKey(prefix, sha, id)); hasMarker || err != nil {
 			return false, err
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"os"
 	"testing"
 
+	"github.com/portmere/coppice/internal/blob"
+	"github.com/portmere/coppice/internal/store/layout"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -19,7 +21,7 @@ func TestRepairQuarantinesADamagedFileThatNoDocumentHas(t *testing.T) {
 }
 
 func TestAcknowledgedLossInAHiddenDocumentFailsNoBackup(t *testing.T) {
-	hub, depot := newFixture(t), openFixture(t, Options{Directory: t.TempDir(), Profile: ProfileDepot})
+	hub, depot := newHub(t), openFixture(t, Options{Directory: t.TempDir(), Profile: ProfileDepot})
 	depot.isDamaged = true
 	require.NoError(t, depot.db.SetSubscription([]string{"crew"}))
 	photo := depot.putAttachments("a", "crew", "photo")[0]
@@ -28,7 +30,7 @@ func TestAcknowledgedLossInAHiddenDocumentFailsNoBackup(t *testing.T) {
 	hub.put("a", "moved", "third")
 	hideDocument(t, hub, depot)
 	require.NoError(t, os.Remove(depot.getBlobPath(photo)))
-	requireEqual(t, "isLostBlob for the first backup", isLostBlob(depot.store.Backup(t.Context(), io.Discard)), true)
+	requireEqual(t, "blob.IsLost for the first backup", blob.IsLost(depot.store.Backup(t.Context(), io.Discard)), true)
 	require.NoError(t, depot.store.AcknowledgeDamage())
 	depot.reopen()
 	depot.WatchSoughtAttachments() // It removes a hidden document from lostAttachmentSet.
@@ -43,10 +45,10 @@ func TestAcknowledgedLossInAHiddenDocumentFailsNoBackup(t *testing.T) {
 func TestTruncatedRetainedFileIsListedAsLostAndRequestedAgain(t *testing.T) {
 	hub := openFixture(t, Options{Directory: t.TempDir(), Profile: ProfileServer})
 	photo := hub.putRetainedAttachments("photo")[0]
-	intact, err := hub.ListRetentions([]byte(retainedPrefix))
+	intact, err := hub.ListRetentions([]byte(layout.RetainedPrefix))
 	require.NoError(t, err)
 	require.NoError(t, os.Truncate(hub.getBlobPath(photo), 2))
-	truncated, err := hub.ListRetentions([]byte(retainedPrefix))
+	truncated, err := hub.ListRetentions([]byte(layout.RetainedPrefix))
 	require.NoError(t, err)
 	requireEqual(t, "retentions", truncated, []Retention{{Key: intact[0].Key, Seconds: intact[0].Seconds, IsLost: true}})
 	require.NoError(t, hub.db.CopyRetention(t.Context(), truncated[0]))

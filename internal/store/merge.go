@@ -3,10 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
-	"slices"
 
-	"github.com/portmere/coppice/internal/document"
-	"github.com/portmere/coppice/internal/residency"
 	"github.com/portmere/coppice/internal/revtree"
 )
 
@@ -19,17 +16,13 @@ import (
 // upload and to drop. It fails any other batch as a whole, so that the client tries another server.
 func (h *Handle) Merge(batch MergeBatch) ([]MergeResult, error) {
 	results, err := h.mergeBatch(batch)
-	if err == nil && !h.isTrusted() {
-		if err = h.adoptRefusedTransfers(batch, results); err == nil {
-			err = h.retryWithFormerGrants(batch, results)
-		}
-	}
 	if err != nil {
 		return nil, err
 	}
+	h.holdRefusedTransfers(&batch, results)
 	h.ignoreIndexDefinitions(batch, results)
 	h.requestLostAttachments(batch, results)
-	h.database.reviewPendingRevisions(len(results), func(index int) string { return batch.Documents[index].ID })
+	h.database.recordUnmergedChannels(&batch, results)
 	return results, nil
 }
 
@@ -42,10 +35,7 @@ func (h *Handle) mergeBatch(batch MergeBatch) ([]MergeResult, error) {
 			incoming, result := &batch.Documents[index], &results[index]
 			processedCount, t.mayUseReserve = index+1, batch.FromUpstream
 			c := t.byID[incoming.ID]
-			if result.Err = document.ValidateID(c.id); result.Err == nil {
-				result.Err = h.checkWrite(c)
-			}
-			if result.Err != nil {
+			if result.Err = h.checkMergedID(c.id, &batch); result.Err != nil {
 				return nil
 			}
 			c.reuseSource(incoming)
@@ -71,9 +61,12 @@ func (h *Handle) mergeBatch(batch MergeBatch) ([]MergeResult, error) {
 }
 
 func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, batch *MergeBatch, result *MergeResult) error {
-	transfer, err := revtree.DecodeTransfer(incoming.Transfer)
+	transfer, err := incoming.takeTransfer()
 	if err != nil {
 		return err
+	}
+	if h.isReplay() { // The tablet may since have uploaded its leaves by another route.
+		transfer.ClearUnacknowledged()
 	}
 	// The entries that the transfer itself lists cover every leaf that is new here, and are all that staging needs.
 	listedEntries := transfer.VersionVector()
@@ -85,44 +78,41 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 	if err != nil {
 		return err
 	}
-	if h, err = h.limitAttestations(c, transfer); err != nil {
+	admission, err := h.routeTransfer(t, c, transfer, batch)
+	if errors.Is(err, errCovered) {
+		return nil
+	} else if err != nil {
 		return err
 	}
-	differsOnlyInHistory := !batch.FromUpstream && transfer.DiffersOnlyInHistory(c.state)
-	if differsOnlyInHistory && h.access.Tier == TierDepot && t.database.isDownstream() {
-		// Two depots that are each other's clients would otherwise offer the document in turn without end.
-		differsOnlyInHistory = len(transfer.ChannelHistory()) > len(c.state.ChannelHistory())
-	}
-	if h.omitsChannels {
-		h.omitUngrantedChannels(c, transfer)
-	}
-	routing, err := h.beginMerge(t, c, transfer, batch)
-	if err != nil {
-		return err
+	restoreCreation := func() {}
+	if admission.DisplacesStored {
+		if incoming.displaces != c.previous.Digest {
+			return errDisplacesStored
+		}
+		restoreCreation = t.replaceCreation(c)
 	}
 	marker := t.database.refetches.find(c.id)
-	removedVersionVector, isRefetchPending := c.findRemovedVersionVector(&marker), marker.isPending
 	admitter := h.newLeafAdmitter(t, c, mergeLimitFactors[h.access.Tier])
 	admitter.leavesAttachments = batch.LeavesAttachments && batch.FromUpstream && !t.database.isHub()
 	admitter.unobtainable = batch.Unobtainable
+	c.blobs.unuploaded = append(c.blobs.unuploaded, incoming.UnuploadedBlobs...)
 	options := admitter.buildOptions(func(added []*revtree.Leaf) error {
 		// The marker may stand for a damaged blob, which this sender holds.
-		includesHeldBlobs := isRefetchPending && batch.FromUpstream && transfer.Digest() == c.state.Digest()
+		includesHeldBlobs := marker.isPending && batch.FromUpstream && transfer.Digest() == c.state.Digest()
 		return admitter.admitReceivedLeaves(added, batch.FromUpstream, includesHeldBlobs)
 	})
 	options.LoadContent, options.RepeatsSketch = admitter.loadContent, !batch.FromUpstream
-	// A node with edits of its own pushes its leaves, and the sender then consults the fingerprints itself.
-	options.ToleratesGaps = !t.database.isHub() && (batch.FromUpstream || batch.FromHub || t.database.engine.store.options.Profile == ProfileTablet)
-	options.RequiresFingerprints = batch.RequiresFingerprints && (!options.ToleratesGaps || batch.FromUpstream && c.isPulledOnly())
-	options.DetectsPathGap = t.database.isHub()
-	options.DefersFingerprints = !batch.FromHub && !batch.FromDepot && len(incoming.Transfer) > maxRepeatedTransferBytes
-	// A node that only forwards the document leaves this to its upstream: it would drop its dot with
-	// the state, and add another at the sender's next push.
-	if !h.trustsLeaves() && len(removedVersionVector) == 0 && t.isInSubscription(c, transfer) {
+	options.FingerprintDemand = t.selectFingerprintDemand(c, transfer, batch)
+	options.KeepsAbbreviations = t.database.isTablet()
+	if !h.trustsLeaves() {
 		options.VerifyID = verifyRevisionID
 	}
+	previousLeafSum := h.sumAuthorLeaves(c)
 	merged, err := c.state.MergeTransfer(transfer, options)
 	admitter.chargeGrowth()
+	if err != nil {
+		restoreCreation()
+	}
 	if errors.Is(err, errIncomplete) || errors.Is(err, revtree.ErrPathsOmitted) {
 		result.MissingBodies, result.MissingBlobs = admitter.missingBodies, admitter.listMissingBlobs()
 		result.IsIncomplete, result.VersionVector = true, listedEntries
@@ -135,62 +125,42 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 	for _, key := range admitter.stagedKeys {
 		t.batch.Delete(key)
 	}
-	if merged.Changed {
-		routing.Finish(c.state)
-		h.withholdUnconfirmedChannels(c, &routing, batch)
-	}
-	if batch.FromUpstream && t.database.isDownstream() && c.state.AdoptChannelHistory(transfer) {
+	if t.database.needsRoutingDot(admission.State, c.state.Routing(), transfer.Routing(), batch.FromHub, merged.Changed) ||
+		!merged.Changed && !batch.FromHub && t.database.isIncompleteCopy(transfer, c.state) {
+		c.state.AddRoutingDot(t.buildOptions(c, nil)) // The merge may have replaced the writer of options.
 		merged.Changed = true
 	}
-	if !merged.Changed && differsOnlyInHistory {
-		c.isModified = true // The client has another node's history, and must be offered this one again.
-	}
+	merged.Changed = h.setRouting(c, admission.State, previousLeafSum) || merged.Changed
 	if marker.isDisputed && batch.FromUpstream {
 		c.isModified, c.refetch.action = true, refetchEndDispute
 	}
-	// An upstream that sends a state contradicts the removal that hid c.
-	merged.Changed = merged.Changed || isSalvaged || c.isHidden && batch.FromUpstream
-	admitter.writeMissingMarkers(!batch.FromUpstream && !batch.IsAbsenceUnconfirmed || t.database.isHub())
+	// An upstream that sends a state contradicts the removal that hid c. A record is always hidden.
+	merged.Changed = merged.Changed || isSalvaged || c.isHidden && batch.FromUpstream && !IsPendingRecordID(c.id)
+	admitter.writeMissingMarkers(batch)
 	t.noteResult(c, merged)
-	// The sender's fingerprints may be all that is new, and they commit only with a record.
-	c.isRewritten = c.isRewritten || !merged.Changed && c.hasStoredFingerprints() && len(c.getPrunedRevisions()) > 0
-	result.NeedsFingerprints = merged.NeedsFingerprints
-	c.hasNewPathGap = c.hasNewPathGap || merged.HasPathGap && t.database.isHub()
+	t.noteFingerprints(c, transfer, batch, merged)
 	if merged.Changed {
-		c.mergedBy, c.isFromUpstream = h, c.isFromUpstream || batch.FromUpstream || batch.FromHub && h.access.Tier == TierHub
-	}
-	if merged.Changed && !batch.FromUpstream {
-		// A client's stale copy does not make a removed document visible again.
-		c.hasOwnEdit, c.isFromClient, c.isHidden = true, true, residency.StaysRemoved(c.state, removedVersionVector)
+		c.mergedBy, c.hasOwnEdit = h, c.hasOwnEdit || !batch.FromUpstream
+		c.history.noteMerge(h, batch)
+		result.HasLiveConflict = c.state.LiveLeafCount() > 1
 	}
 	result.Changed, result.HasSupersededLeaf = merged.Changed, merged.HasSupersededLeaf
 	if merged.Changed && !batch.FromUpstream && (c.state.LeafCount() > 1 || len(c.state.ChannelHistory()) > len(c.state.Winner().Channels)) {
 		result.ConflictChannels = append([]string{}, c.state.CurrentChannels()...)
 	}
 	if merged.Changed && !batch.FromUpstream && c.state.LeafCount() > 1 {
-		for channel, isCurrent := range c.previous.Channels.All() {
-			if isCurrent {
-				result.PreviousChannels = append(result.PreviousChannels, string(channel))
-			}
-		}
+		result.PreviousChannels = c.previous.Channels.GetCurrentChannels()
 	}
-	if (merged.Changed || c.refetch.action == refetchEndDispute) && c.state.Digest() == transfer.Digest() {
+	if (merged.Changed || c.refetch.action == refetchEndDispute) && h.convertDigest(c.state.Digest(), c.state.RoutingDigest()) == transfer.Digest() {
 		c.origin = batch.Origin
-	} else if merged.Changed && options.VerifyID != nil && transfer.HasLeavesOf(c.state) {
-		c.origin = DeriveAmendedOrigin(batch.Origin) // This node has added its dot to a leaf whose id it cannot verify.
+	} else if merged.Changed && !batch.FromUpstream && transfer.HasLeavesOf(c.state) {
+		c.origin = DeriveAmendedOrigin(batch.Origin) // This node has issued an assignment, or added its dot to a leaf whose id it cannot verify.
 	}
 	isRestored := c.loadError != nil && c.state.Digest() == c.previous.Digest
 	if c.state.LeafCount() > 0 && (batch.FromUpstream || isRestored) && coversAll(c.state, marker.announced, c.refetch.announced) {
 		c.refetch.action, c.refetch.lacksBlob = refetchClear, marker.exists() && t.keepsLostBlob(c, admitter.omittedBlobs)
 	}
 	return nil
-}
-
-// isInSubscription reports whether the history of c or of transfer has a channel that this node holds.
-func (t *transaction) isInSubscription(c *change, transfer *revtree.Transfer) bool {
-	subscription := *t.database.subscription.Load()
-	return subscription.MeetsHistory(c.previous.Channels) ||
-		slices.ContainsFunc(transfer.ChannelHistory(), func(channel string) bool { return subscription.Contains([]byte(channel)) })
 }
 
 // coversAll avoids State.VersionVector, which is O(writers), for the usual empty version vectors.

@@ -11,7 +11,7 @@ import (
 
 func (f *fixture) requireRefetches(expected ...string) {
 	f.t.Helper()
-	ids, err := f.db.ListDueRefetches(7, "", 0)
+	ids, err := f.db.WithAccess(FullAccess).ListDueRefetches(7, "", 0)
 	require.NoError(f.t, err)
 	requireEqual(f.t, "rechecks", ids, expected)
 }
@@ -35,7 +35,7 @@ func sendRemoval(t *testing.T, source *Handle, target *fixture, isConfirmed bool
 }
 
 func TestOriginIsSetOnlyForAnExactCopy(t *testing.T) {
-	hub, tablet := newFixture(t), newFixture(t)
+	hub, tablet := newHub(t), newFixture(t)
 	hub.put("a", "1")
 	copyDocument(t, hub.Handle, tablet.Handle, "a", true)
 	entry := scanAll(t, tablet.Handle, "")[0]
@@ -87,7 +87,7 @@ func TestMergeWaitsForBodiesAndBlobs(t *testing.T) {
 	requireEqual(t, "Info", target.db.Info(), Info{})
 
 	target.putBlob("photo", "pixels")
-	requireEqual(t, "result", copyDocument(t, source.Handle, target.Handle, "a", true), MergeResult{Changed: true})
+	requireEqual(t, "result", copyDocument(t, source.Handle, target.Handle, "a", true), MergeResult{Changed: true, HasLiveConflict: true})
 	requireEqual(t, "leaves", target.getLeaves("a"), source.getLeaves("a"))
 	staged, err := target.db.readDurableValue(target.buildStagedKey("a", bodies[0].Revision))
 	require.NoError(t, err)
@@ -95,7 +95,7 @@ func TestMergeWaitsForBodiesAndBlobs(t *testing.T) {
 }
 
 func TestDropNeedsConfirmedRemovalThatCoversLocalEdits(t *testing.T) {
-	hub := newFixture(t)
+	hub := newHub(t)
 	hub.put("a", "1", "crew")
 	tablet := newSubscriber(t, hub, "crew")
 	hub.put("a", "2", "other")
@@ -109,7 +109,7 @@ func TestDropNeedsConfirmedRemovalThatCoversLocalEdits(t *testing.T) {
 
 	copyDocument(t, tablet.Handle, hub.Handle, "a", false)
 	hub.apply(Edit{ID: "a", Parent: offline, Deleted: true})
-	requireEqual(t, "covering removal", sendRemoval(t, hub.Handle, tablet, true), MergeResult{Changed: true, Dropped: true})
+	requireEqual(t, "covering removal", sendRemoval(t, hub.Handle, tablet, true), MergeResult{Changed: true, Dropped: true, HasDroppedUpload: true})
 	requireEqual(t, "repeated removal", sendRemoval(t, hub.Handle, tablet, true), MergeResult{})
 	tablet.requireRefetches()
 	requireEqual(t, "leaves", tablet.getLeaves("a"), nil)
@@ -123,7 +123,7 @@ func TestDropNeedsConfirmedRemovalThatCoversLocalEdits(t *testing.T) {
 }
 
 func TestDepotForwardsRemovalAndRefetchesStaleState(t *testing.T) {
-	hub := newFixture(t)
+	hub := newHub(t)
 	hub.put("a", "1", "crew")
 	depot, tablet := newSubscriber(t, hub, "crew"), newSubscriber(t, hub, "crew")
 	stale := newSubscriber(t, hub, "crew")
@@ -138,7 +138,7 @@ func TestDepotForwardsRemovalAndRefetchesStaleState(t *testing.T) {
 
 func TestStaleUpstreamDoesNotClearRefetch(t *testing.T) {
 	for _, isConfirmed := range []bool{false, true} {
-		hub, staleHub := newFixture(t), newFixture(t)
+		hub, staleHub := newHub(t), newFixture(t)
 		hub.put("a", "1", "crew")
 		copyDocument(t, hub.Handle, staleHub.Handle, "a", true)
 		tablet := newSubscriber(t, hub, "crew")
@@ -155,7 +155,7 @@ func TestStaleUpstreamDoesNotClearRefetch(t *testing.T) {
 
 func TestWidenedSubscriptionRefetchesEvictedDocuments(t *testing.T) {
 	for _, subscription := range [][]string{nil, {"crew", "other"}} {
-		hub := newFixture(t)
+		hub := newHub(t)
 		hub.put("a", "1", "crew")
 		tablet := newSubscriber(t, hub, "crew")
 		hub.put("a", "2", "other")
@@ -168,7 +168,7 @@ func TestWidenedSubscriptionRefetchesEvictedDocuments(t *testing.T) {
 }
 
 func TestLostGrantDropsWideDocument(t *testing.T) {
-	hub := newFixture(t)
+	hub := newHub(t)
 	for index := range 40 {
 		hub.addBranch("a", []string{"crew"}, fmt.Sprint("1-", index))
 	}
@@ -178,7 +178,7 @@ func TestLostGrantDropsWideDocument(t *testing.T) {
 }
 
 func TestRemovalIsIgnoredOutsideItsScope(t *testing.T) {
-	hub := newFixture(t)
+	hub := newHub(t)
 	hub.put("a", "1", "crew", "second")
 	hub.put("a", "2", "second")
 	for _, subscription := range [][]string{nil, {"crew", "second"}} {
@@ -190,7 +190,7 @@ func TestRemovalIsIgnoredOutsideItsScope(t *testing.T) {
 }
 
 func TestLostGrantEchoesOnlyTheRequestersVersionVector(t *testing.T) {
-	hub := newFixture(t)
+	hub := newHub(t)
 	hub.put("a", "1", "crew")
 	tablet := newSubscriber(t, hub, "crew")
 	hub.put("a", "2", "crew")

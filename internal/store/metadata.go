@@ -1,21 +1,43 @@
 package store
 
 import (
+	"cmp"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
+
 	"github.com/portmere/coppice/internal/store/kv"
 	"github.com/portmere/coppice/internal/store/layout"
 )
 
 // metadataStore holds the keys that other packages store in a database.
-type metadataStore struct{ *keyspaceStore }
+type metadataStore struct {
+	*keyspaceStore
+	// commitIndexes holds, by hash of a key, the commit that must be durable before its value is returned.
+	commitIndexes [256]atomic.Uint64
+}
 
-// GetMetadata returns the value of key, or nil if it is absent.
+func (m *metadataStore) getCommitIndex(key string) *atomic.Uint64 {
+	return &m.commitIndexes[xxh3.HashString(key)%uint64(len(m.commitIndexes))]
+}
+
+// GetMetadata returns the value that PutMetadata or PutMetadataLazily has stored under key, or nil. Every commit before that call
+// is durable, and so is a value of PutMetadata. It waits for no later commit, so that a busy server needs no fsync for each read.
 func (m *metadataStore) GetMetadata(key string) ([]byte, error) {
-	return m.readDurableValue(m.space.AppendKey(nil, layout.KindMetadata, key))
+	if err := m.acquire(); err != nil {
+		return nil, err
+	}
+	defer m.engine.Release()
+	value, err := m.engine.GetValue(m.space.AppendKey(nil, layout.KindMetadata, key))
+	if err = cmp.Or(err, m.engine.WaitForCommitIndex(m.getCommitIndex(key).Load()), m.closed.Err()); err != nil {
+		return nil, err
+	}
+	return value, nil
 }
 
 // PutMetadata stores entries atomically. On success they are durable, and so is every earlier Merge.
 func (m *metadataStore) PutMetadata(entries ...MetadataEntry) error {
-	if err := m.commitDurably(func(batch kv.Batch) { m.addMetadata(batch, entries) }); err != nil {
+	if err := m.commitDurably(func(batch kv.Batch) { m.addAwaitedMetadata(batch, entries, m.engine.StartedCommitIndex()+1) }); err != nil {
 		return err
 	}
 	return m.copyRedundantMetadata(entries)
@@ -27,7 +49,15 @@ func (m *metadataStore) PutMetadataLazily(entries ...MetadataEntry) error {
 	if len(entries) == 0 {
 		return nil
 	}
-	return m.applyKeys(kv.Commit{IsLazy: true}, func(batch kv.Batch) { m.addMetadata(batch, entries) })
+	return m.applyKeys(kv.Commit{IsLazy: true}, func(batch kv.Batch) { m.addAwaitedMetadata(batch, entries, m.engine.StartedCommitIndex()) })
+}
+
+// addAwaitedMetadata requires the commit lock. GetMetadata then waits for commitIndex before it returns one of entries.
+func (m *metadataStore) addAwaitedMetadata(batch kv.Batch, entries []MetadataEntry, commitIndex uint64) {
+	for _, entry := range entries {
+		m.getCommitIndex(entry.Key).Store(commitIndex)
+	}
+	m.addMetadata(batch, entries)
 }
 
 func (m *metadataStore) addMetadata(batch kv.Batch, entries []MetadataEntry) {

@@ -5,13 +5,11 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/test/bubbletest"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
 // A link stores its sync status every second while it uploads. Those writes must leave room for a commit that frees attachments.
 func TestFullTabletFreesAttachmentsAfterMetadataWrites(t *testing.T) {
-	knownbug.ExpectFailure(t, 317, "the tablet refuses the deletion")
 	bubbletest.Run(t, func(t *testing.T) {
 		const statusWriteCount, statusBytes = 300, 4 << 10
 		hub := newFixture(t)

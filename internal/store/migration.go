@@ -40,7 +40,7 @@ const (
 // listMigrations returns every migration, in the order in which they run.
 func listMigrations() []migration {
 	return []migration{
-		{targetVersion: 4, positionKey: staleHeaderKey, migrateDocument: (*Database).rebuildStaleHeader},
+		{targetVersion: 5, positionKey: staleHeaderKey, migrateDocument: (*Database).rebuildStaleHeader},
 		{targetVersion: 4, positionKey: shortPathKey},
 	}
 }
@@ -114,6 +114,8 @@ func (d *Database) maintainOlderFormats() {
 	defer d.engine.Release()
 	d.collector.logFailure("verifying codebooks failed", d.codebooks.verifyCodebooks())
 	if d.engine.ReadOnlyCause == nil {
+		d.collector.logFailure("converting the pending revisions of release 0.4.0 failed", d.convertPendingRevisions())
+		d.collector.logFailure("deleting attestations failed", d.deleteAttestations())
 		d.collector.logFailure("migrating the documents of an earlier format failed", d.runMigrations())
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/portmere/coppice/internal/blob"
+	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/kv"
@@ -28,28 +29,54 @@ import (
 // ErrContentMissing reports an attachment that has a missing marker. Its text is part of the sync protocol.
 var ErrContentMissing = fmt.Errorf("%w: %w", ErrNotDownloaded, ErrAbsentInFleet)
 
+// An unconfirmedAbsenceError is the ErrContentMissing of a depot that the hubs have refused the content. They probably hold it.
+type unconfirmedAbsenceError struct{}
+
+func (unconfirmedAbsenceError) Error() string {
+	return ErrNotDownloaded.Error() + ": this depot only forwards the document, and may not read it upstream"
+}
+
+func (unconfirmedAbsenceError) Unwrap() []error {
+	return []error{ErrContentMissing, ErrAbsenceUnconfirmed}
+}
+
+// unconfirmedSuffix follows the length in the value of a missing marker that has an unconfirmedAbsenceError.
+const unconfirmedSuffix = 1
+
+// explainMissingMarker returns the ErrContentMissing of a marker. After a failed read, the absence counts as confirmed.
+func (r *reader) explainMissingMarker(id string, sha [32]byte) error {
+	value, _ := r.readValue(r.database.space.BuildAttachmentKey(layout.MissingMarkerPrefix, sha, id))
+	if _, size := binary.Uvarint(value); size > 0 && size < len(value) {
+		return unconfirmedAbsenceError{}
+	}
+	return ErrContentMissing
+}
+
 func (r *reader) hasMissingMarker(sha [32]byte, id string) (bool, error) {
 	if !r.database.MayLackContent(id) {
 		return false, nil
 	}
-	return r.containsKey(r.database.buildAttachmentKey(missingMarkerPrefix, sha, id))
+	return r.containsKey(r.database.space.BuildAttachmentKey(layout.MissingMarkerPrefix, sha, id))
 }
 
-func (t *transaction) setMissingMarker(id string, attachment revtree.Attachment) {
-	d := t.database
-	t.batch.Set(d.buildAttachmentKey(missingMarkerPrefix, attachment.SHA256, id), binary.AppendUvarint(nil, uint64(attachment.Length)))
+func (t *transaction) setMissingMarker(id string, attachment revtree.Attachment, isUnconfirmed bool) {
+	d, value := t.database, binary.AppendUvarint(nil, uint64(attachment.Length))
+	if isUnconfirmed {
+		value = append(value, unconfirmedSuffix)
+	}
+	t.batch.Set(d.space.BuildAttachmentKey(layout.MissingMarkerPrefix, attachment.SHA256, id), value)
 	d.noteDamagedDocument(id)
 	d.refetches.lost.announceAddition()
 }
 
 func (t *transaction) endMissingMarker(id string, sha [32]byte) {
-	t.batch.Delete(t.database.buildAttachmentKey(missingMarkerPrefix, sha, id))
+	t.batch.Delete(t.database.space.BuildAttachmentKey(layout.MissingMarkerPrefix, sha, id))
 	t.endedMarkers = append(t.endedMarkers, MissingAttachment{id, sha})
 }
 
 func (d *Database) loadMissingMarkers() error {
-	err := d.engine.Scan(kv.NewPrefixRange(d.space.AppendKey(nil, layout.KindMetadata, missingMarkerPrefix)), func(key, _ []byte) error {
-		id := string(key[min(len(key), layout.KeyPrefixLength+len(missingMarkerPrefix)+sha256.Size):])
+	err := d.engine.Scan(kv.NewPrefixRange(d.space.AppendKey(nil, layout.KindMetadata, layout.MissingMarkerPrefix)), func(key, _ []byte) error {
+		id := string(key[min(len(key), layout.KeyPrefixLength+len(layout.MissingMarkerPrefix)+sha256.Size):])
 		d.refetches.lost.addCandidate(id)
 		d.refetches.lost.addRecheck(id)
 		return nil
@@ -78,6 +105,30 @@ func (a *leafAdmitter) admitMissingContent(added []*revtree.Leaf) {
 	}
 }
 
+// admitLostStubs adds to a.omittedBlobs each AttachmentStub.Lost of edit that the document does not have yet. markLostStubs must follow.
+func (a *leafAdmitter) admitLostStubs(edit *Edit) error {
+	for _, stub := range edit.AttachmentStubs {
+		if stub.Lost == nil {
+			continue
+		} else if !a.handle.isTrusted() {
+			return fmt.Errorf("%w: only full access stores the stub %q without its content", ErrMissingAttachment, stub.Name)
+		} else if err := document.ValidateAttachment(stub.Lost.Name, stub.Lost.ContentType, stub.Lost.Length); err != nil {
+			return err
+		}
+		if _, isReferenced := findReference(a.change.state, stub.Lost.SHA256); !isReferenced && !containsBlob(edit.Attachments, stub.Lost.SHA256) {
+			a.omittedBlobs = append(a.omittedBlobs, *stub.Lost)
+		}
+	}
+	return nil
+}
+
+// markLostStubs does nothing after a failed edit, which has added no reference.
+func (a *leafAdmitter) markLostStubs() {
+	if len(a.omittedBlobs) > 0 {
+		a.writeMissingMarkers(new(MergeBatch))
+	}
+}
+
 func (a *leafAdmitter) isUnobtainable(attachment *revtree.Attachment) bool {
 	return slices.Contains(a.unobtainable, SoughtAttachment{a.change.id, attachment.SHA256, attachment.Length})
 }
@@ -87,14 +138,16 @@ func containsBlob(attachments []revtree.Attachment, sha [32]byte) bool {
 }
 
 // writeMissingMarkers follows a successful merge.
-func (a *leafAdmitter) writeMissingMarkers(raisesAlarm bool) {
+func (a *leafAdmitter) writeMissingMarkers(batch *MergeBatch) {
 	t, c, d := a.transaction, a.change, a.transaction.database
 	d.onDemand.searches.markMerged(a.unobtainable)
+	isUnconfirmed := batch.IsAbsenceUnconfirmed && !d.isHub()
+	raisesAlarm := d.isHub() || !batch.FromUpstream && !isUnconfirmed
 	for _, attachment := range a.omittedBlobs {
 		if _, isReferenced := findReference(c.state, attachment.SHA256); !isReferenced {
 			continue
 		}
-		t.setMissingMarker(c.id, attachment)
+		t.setMissingMarker(c.id, attachment, isUnconfirmed)
 		if raisesAlarm && !strings.HasPrefix(d.name, "_") { // A system database with attachments only relays them.
 			d.recordMissingFinding(AttachmentRequest{ID: c.id, Attachment: attachment})
 		}
@@ -135,7 +188,7 @@ func (d *Database) checkMissingMarker(id string, sha [32]byte) error {
 		}
 		isMissing, err := r.hasMissingMarker(sha, id)
 		if isMissing {
-			return ErrContentMissing
+			return r.explainMissingMarker(id, sha)
 		}
 		length, markerError := r.readUpstreamMarker(sha, id)
 		if length >= 0 && d.blobs.IsAbsent(sha) {
@@ -149,7 +202,7 @@ func (d *Database) checkMissingMarker(id string, sha [32]byte) error {
 func (d *Database) markMissingContent(id string, sha [32]byte) error {
 	return d.blobIndex.updateReferences(id, func(t *transaction, c *change) error {
 		if attachment, isReferenced := findReference(c.state, sha); isReferenced && d.blobs.IsAbsent(sha) {
-			t.setMissingMarker(id, attachment)
+			t.setMissingMarker(id, attachment, false)
 		}
 		return nil
 	})
@@ -187,7 +240,7 @@ func (d *Database) withholdsIncompleteDocuments() bool {
 func (d *Database) IsWithheldFromReplicators(id string, state *revtree.State) bool {
 	if d.MayLackContent(id) && d.withholdsIncompleteDocuments() {
 		for sha := range state.CountBlobs() {
-			if d.isContentMissing(id, sha) {
+			if d.IsContentMissing(id, sha) {
 				return true
 			}
 		}
@@ -195,8 +248,8 @@ func (d *Database) IsWithheldFromReplicators(id string, state *revtree.State) bo
 	return false
 }
 
-// isContentMissing takes no lock. It is false after a failed read, so that the caller tries to open the content.
-func (d *Database) isContentMissing(id string, sha [32]byte) (isMissing bool) {
+// IsContentMissing takes no lock. It is false after a failed read, so that the caller tries to open the content.
+func (d *Database) IsContentMissing(id string, sha [32]byte) (isMissing bool) {
 	_ = d.read(func(r *reader) (err error) {
 		isMissing, err = r.hasMissingMarker(sha, id)
 		return err
@@ -213,7 +266,7 @@ func (d *Database) ListMissingContent() (missing []AttachmentRequest, err error)
 	if len(d.ListDamagedDocuments(1)) == 0 {
 		return nil, nil
 	}
-	err = d.scanAttachmentKeys(missingMarkerPrefix, func(sha [32]byte, id string, _ int64) error {
+	err = d.scanAttachmentKeys(layout.MissingMarkerPrefix, func(sha [32]byte, id string, _ int64) error {
 		err := handle.View(id, func(stored *Document) error {
 			if attachment, isReferenced := findReference(stored.State, sha); isReferenced {
 				attachment.Name, attachment.ContentType = strings.Clone(attachment.Name), ""
@@ -226,6 +279,20 @@ func (d *Database) ListMissingContent() (missing []AttachmentRequest, err error)
 		}
 		return err
 	})
+	return missing, err
+}
+
+// ListLostContent omits from ListMissingContent what a depot only forwards.
+func (d *Database) ListLostContent() ([]AttachmentRequest, error) {
+	missing, err := d.ListMissingContent()
+	if err == nil && missing != nil {
+		err = d.read(func(r *reader) error {
+			missing = slices.DeleteFunc(missing, func(request AttachmentRequest) bool {
+				return errors.Is(r.explainMissingMarker(request.ID, request.Attachment.SHA256), ErrAbsenceUnconfirmed)
+			})
+			return nil
+		})
+	}
 	return missing, err
 }
 

@@ -131,7 +131,7 @@ func TestCloneOfARunningNodeWaitsForTheOriginalsHold(t *testing.T) {
 		attachment := original.putAttachments("a", "a", "content")[0]
 		clone := openObjectFixture(t, fs.CrashClone(vfs.CrashCloneCfg{}), server, 1)
 		clone.putAttachments("a", "a")
-		requireEqual(t, "objects before the original's collection", clone.compactAndCountObjects(), 1)
+		requireEqual(t, "objects before the original's collection", clone.countObjectsWithoutPeer(), 1)
 
 		time.Sleep(objectCollectionInterval)
 		original.compactAndCountObjects()

@@ -28,7 +28,7 @@ const (
 )
 
 // ErrNoObjectStorage reports an operation that needs Options.Objects.
-var ErrNoObjectStorage = fmt.Errorf("%w: the configuration has no object_storage section", ErrInvalidArgument)
+var ErrNoObjectStorage = kv.ErrNoObjectStorage
 
 // Bucket returns nil without Options.Objects.
 func (s *Store) Bucket() *blob.Bucket { return s.bucket }
@@ -106,14 +106,21 @@ func (s *Store) holdRestoredObjects() error {
 	return err
 }
 
-// getObjectRetention is longer after an unclean start, since the directory may be a snapshot of a running node.
-// That node notices the copy once it reaches the bucket, and only then holds its objects.
-func (s *Store) getObjectRetention() time.Duration {
-	const holdDelay = 2 * objectCollectionInterval
-	if time.Since(s.bucket.GetUncleanStart()) < holdDelay {
-		return max(s.options.ObjectRetention, holdDelay)
+// SetPeerCoverage must precede MaintainObjects. getTime returns the time before which another hub has received every change of a database.
+func (s *Store) SetPeerCoverage(getTime func(database string) time.Time) {
+	s.getPeerCoverageTime = getTime
+}
+
+// listPeerCoverageTimes omits a deleted database, because no peer learns of that deletion.
+func (s *Store) listPeerCoverageTimes() map[*blob.Store]time.Time {
+	if s.getPeerCoverageTime == nil {
+		return nil
 	}
-	return s.options.ObjectRetention
+	times := map[*blob.Store]time.Time{}
+	for _, d := range s.getOpenDatabases() {
+		times[d.Blobs()] = s.getPeerCoverageTime(d.name)
+	}
+	return times
 }
 
 // runAsUploader confirms the uploader id, holds the objects that another uploader could delete, and then calls work.
@@ -133,7 +140,8 @@ func (s *Store) runAsUploader(ctx context.Context, work func() error) error {
 	return work()
 }
 
-// collectObjects deletes the objects that were retired at least Options.ObjectRetention ago and are in no hold.
+// collectObjects deletes the objects that were retired at least Options.ObjectRetention ago, and before
+// the latest state that a peer or a backup holds, unless a hold lists them.
 func (s *Store) collectObjects(ctx context.Context) error {
 	if s.bucket == nil {
 		return nil
@@ -142,13 +150,14 @@ func (s *Store) collectObjects(ctx context.Context) error {
 }
 
 func (s *Store) deleteRetiredObjects(ctx context.Context) error {
+	peerCoverageTimes := s.listPeerCoverageTimes()
 	// Waiting for the lock would make every later backup wait too.
 	for !s.blobCollection.TryAcquire(math.MaxInt32) {
 		if !notify.Sleep(ctx, collectionInterval) {
 			return context.Cause(ctx)
 		}
 	}
-	retired, err := s.bucket.ListRetired(s.getObjectRetention())
+	retired, err := s.bucket.ListRetired(s.options.ObjectRetention, peerCoverageTimes)
 	s.blobCollection.Release(math.MaxInt32)
 	if err != nil {
 		return err

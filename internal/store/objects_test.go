@@ -44,6 +44,12 @@ func (f *fixture) requireContent(id string, attachment revtree.Attachment, expec
 
 func (f *fixture) compactAndCountObjects() int {
 	f.t.Helper()
+	f.store.SetPeerCoverage(func(string) time.Time { return time.Now().Add(time.Hour) })
+	return f.countObjectsWithoutPeer()
+}
+
+func (f *fixture) countObjectsWithoutPeer() int {
+	f.t.Helper()
 	require.NoError(f.t, f.db.Compact(f.t.Context()))
 	return len(f.options.Objects.(*objecttest.Server).ListNames("objects/"))
 }
@@ -63,6 +69,8 @@ func TestObjectOutlivesItsLastReferenceByTheRetention(t *testing.T) {
 		require.NoError(t, f.store.DeleteDatabase("orders"))
 		f.reopen()
 		time.Sleep(time.Hour)
+		requireEqual(t, "objects before a backup", f.compactAndCountObjects(), 1)
+		require.NoError(t, f.store.ConfirmBackup(f.store.BeginBackup()))
 		requireEqual(t, "objects of a deleted database", f.compactAndCountObjects(), 0)
 	})
 }

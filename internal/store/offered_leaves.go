@@ -2,102 +2,137 @@ package store
 
 import (
 	"slices"
+	"strconv"
 	"sync"
+	"sync/atomic"
 
+	"github.com/go-json-experiment/json"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
-	"github.com/portmere/coppice/internal/residency"
+	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/revtree"
 )
 
-// A stock replicator offers all leaves of a document in one _revs_diff, but may send a resolution's tombstone in an earlier
-// request than its winner. The offer shows that it had both, so they are no deletion and concurrent edit.
+// A stock replicator offers all leaves of a document in one _revs_diff, and then sends the missing ones in any
+// order and in any number of requests. Only the offer tells a deletion from the tombstone of a resolution.
 
-const maxOfferedDocuments, maxOfferedLeaves = 8192, 16
+const maxOfferedRevisions, maxOfferedLeaves = 32768, 32
 
-// offeredLeaves remembers the latest offers. Without one, the result is a delete conflict.
+// offeredLeaves remembers the latest offer of each missing revision.
 type offeredLeaves struct {
 	mutex sync.Mutex
 	// offers is nil until the first.
-	offers *simplelru.LRU[offerKey, *leafOffer]
+	offers *simplelru.LRU[offerKey, leafOffer]
+	// load guards loadSplitOffers, and storedCount counts the writes of storeSplitOffers.
+	load        sync.Once
+	storedCount atomic.Uint32
 }
 
-type offerKey struct{ credential, id string }
+type offerKey struct {
+	credential, id string
+	revision       revtree.RevisionID
+}
 
-// A leafOffer is guarded by the lock of its document.
 type leafOffer struct {
-	// revisions lists the missing leaves. maxGeneration and isSoleLeaf also cover the known ones. All three are immutable.
-	revisions     []revtree.RevisionID
-	maxGeneration uint64
-	isSoleLeaf    bool
-	push          residency.OfferedPush
+	// leaves is immutable.
+	leaves []revtree.RevisionID
+	// isDeferred is set for a tombstone that has arrived before another of leaves.
+	isDeferred bool
 }
 
-// recordOffer ignores the usual offer, of one recent leaf. mayPrecedePath tells that the stored path may start above its parent.
-func (h *Handle) recordOffer(request *RevisionsRequest, missing []revtree.RevisionID, mayPrecedePath bool) {
-	var maxGeneration uint64
-	for _, id := range request.Revisions {
-		maxGeneration = max(maxGeneration, id.Generation())
-	}
-	if len(missing) == 0 || len(missing) > maxOfferedLeaves ||
-		len(missing) == 1 && !isParentPruned(missing[0], maxGeneration, h.database.RevsLimit()) && !mayPrecedePath {
+// recordOffer remembers request for each of its missing revisions.
+func (h *Handle) recordOffer(request *RevisionsRequest, missing []revtree.RevisionID) {
+	if len(missing) == 0 || len(request.Revisions) > maxOfferedLeaves || len(request.Revisions) == 1 && missing[0].Generation() == 1 {
 		return
 	}
-	h.database.offeredLeaves.addOffer(offerKey{h.access.Name, request.ID},
-		&leafOffer{revisions: slices.Clone(missing), maxGeneration: maxGeneration, isSoleLeaf: len(request.Revisions) == 1})
+	h.database.offeredLeaves.addOffer(revisionOffer{h.access.Name, request.ID, slices.Clone(request.Revisions), missing}, true)
 }
 
-func (o *offeredLeaves) addOffer(key offerKey, added *leafOffer) {
+// A revisionOffer is a split offer if it has several missing revisions, which a restart may separate. For any other, the stored leaves suffice.
+type revisionOffer struct {
+	Credential string               `json:"credential"`
+	ID         string               `json:"id"`
+	Leaves     []revtree.RevisionID `json:"leaves"`
+	Missing    []revtree.RevisionID `json:"missing"`
+}
+
+// The split offers of the latest splitOfferSlotCount requests that had any are metadata, up to maxSplitOfferRevisions for each.
+const (
+	splitOfferPrefix                            = "offers/"
+	splitOfferSlotCount, maxSplitOfferRevisions = 64, 1024
+)
+
+// storeSplitOffers durably stores the split offers of one _revs_diff. It ignores a failure, which a read must survive.
+func (h *Handle) storeSplitOffers(requests []RevisionsRequest, diffs []RevisionsDiff) {
+	var offers []revisionOffer
+	revisionCount := 0
+	for index, request := range requests {
+		if missing := diffs[index].Missing; len(missing) > 1 && len(request.Revisions) <= maxOfferedLeaves && document.ValidateID(request.ID) == nil {
+			if revisionCount += len(request.Revisions); revisionCount <= maxSplitOfferRevisions {
+				offers = append(offers, revisionOffer{h.access.Name, request.ID, request.Revisions, missing})
+			}
+		}
+	}
+	if d := h.database; len(offers) > 0 && h.CheckUploadGrant() == nil && d.checkDocumentWritable() == nil {
+		d.loadSplitOffers()
+		slot := d.offeredLeaves.storedCount.Add(1) % splitOfferSlotCount
+		_ = d.PutMetadata(EncodeMetadata(splitOfferPrefix+strconv.Itoa(int(slot)), offers))
+	}
+}
+
+// loadSplitOffers reads the offers of earlier processes, once. An unreadable one counts as unknown.
+func (d *Database) loadSplitOffers() {
+	d.offeredLeaves.load.Do(func() {
+		_ = d.ScanMetadata(splitOfferPrefix, func(_ string, value []byte) error {
+			var offers []revisionOffer
+			if json.Unmarshal(value, &offers) == nil {
+				for _, offer := range offers {
+					d.offeredLeaves.addOffer(offer, false)
+				}
+			}
+			return nil
+		})
+	})
+}
+
+// addOffer keeps an earlier offer of the same revision unless isLatest is set.
+func (o *offeredLeaves) addOffer(added revisionOffer, isLatest bool) {
+	for _, revision := range added.Missing {
+		o.updateOffer(offerKey{added.Credential, added.ID, revision}, func(offer *leafOffer) {
+			if isLatest || offer.leaves == nil {
+				offer.leaves = added.Leaves
+			}
+		})
+	}
+}
+
+// attachOffers sets OfferedLeaves in each replicated edit whose offer is known.
+func (h *Handle) attachOffers(edits []Edit) {
+	for index := range edits {
+		if edit := &edits[index]; len(edit.Path) > 0 {
+			h.database.loadSplitOffers()
+			edit.OfferedLeaves = h.database.offeredLeaves.findOffer(offerKey{h.access.Name, edit.ID, edit.Path[0]}).leaves
+		}
+	}
+}
+
+func (o *offeredLeaves) updateOffer(key offerKey, update func(*leafOffer)) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if o.offers == nil {
-		o.offers, _ = simplelru.NewLRU[offerKey, *leafOffer](maxOfferedDocuments, nil) // It fails only for a size below 1.
+		o.offers, _ = simplelru.NewLRU[offerKey, leafOffer](maxOfferedRevisions, nil) // It fails only for a size below 1.
 	}
-	// A replicator that failed halfway offers the rest again.
-	if offer, found := o.offers.Get(key); !found || slices.ContainsFunc(added.revisions, func(id revtree.RevisionID) bool { return !slices.Contains(offer.revisions, id) }) {
-		o.offers.Add(key, added)
-	}
+	offer, _ := o.offers.Peek(key)
+	update(&offer)
+	o.offers.Add(key, offer)
 }
 
-// findOffer returns nil unless edit is replicated, and was offered with other revisions.
-func (o *offeredLeaves) findOffer(key offerKey, edit *Edit) *leafOffer {
-	if len(edit.Path) == 0 {
-		return nil
-	}
+// findOffer returns the zero value for an unknown key.
+func (o *offeredLeaves) findOffer(key offerKey) (offer leafOffer) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if o.offers != nil {
-		if offer, found := o.offers.Get(key); found && slices.Contains(offer.revisions, edit.Path[0]) {
-			return offer
-		}
+		offer, _ = o.offers.Peek(key)
 	}
-	return nil
-}
-
-// isParentPruned reports whether the path of a leaf at generation starts above the parent of id.
-func isParentPruned(id revtree.RevisionID, generation uint64, revsLimit int) bool {
-	return generation+1 >= id.Generation()+uint64(revsLimit)
-}
-
-// precedesWinnerPath reports whether the retained path of the winner of d, which may be nil, starts above the parent of the only missing revision.
-func precedesWinnerPath(d *Document, missing []revtree.RevisionID) bool {
-	if d == nil || len(missing) != 1 || d.State.LeafCount() == 0 || missing[0].Generation() > d.State.Winner().ID.Generation() {
-		return false
-	}
-	winner := d.State.Winner().ID
-	return isParentPruned(missing[0], winner.Generation(), len(d.State.Path(winner)))
-}
-
-// selectPrunedLookup returns the argument of residency.Write.SetPrunedLookup for edit. o may be nil.
-func (o *leafOffer) selectPrunedLookup(edit *Edit, revsLimit int, wasPruned func(revtree.RevisionID) bool) func(revtree.RevisionID) bool {
-	switch {
-	case o == nil || !edit.Deleted:
-		return wasPruned
-	case o.isSoleLeaf: // The sender's document is deleted, which needs no fingerprint.
-		return func(revtree.RevisionID) bool { return true }
-	case isParentPruned(edit.Path[0], o.maxGeneration, revsLimit): // The sender has seen the parent as a conflict, and may have deleted only that.
-		return nil
-	default:
-		return wasPruned
-	}
+	return offer
 }

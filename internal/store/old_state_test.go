@@ -12,36 +12,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/portmere/coppice/test/bubbletest"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/objecttest"
 	"github.com/portmere/coppice/test/require"
 )
 
-func TestOldBackupOfTheOnlyHubRaisesTheAlarm(t *testing.T) {
-	for _, test := range []struct {
-		age               time.Duration
-		hasPeer, expected bool
-	}{{OwnEditRetention - time.Hour, false, false}, {OwnEditRetention + time.Hour, true, false}, {OwnEditRetention + time.Hour, false, true}} {
-		bubbletest.Run(t, func(t *testing.T) {
-			f := openFixture(t, Options{FS: vfs.NewMem(), Directory: fixtureDirectory, Profile: ProfileServer})
-			require.NoError(t, f.store.SaveProfile())
-			if test.hasPeer {
-				require.NoError(t, f.db.PutMetadata(MetadataEntry{LinkSettingsKey, []byte("peer")}))
-			}
-			var archive bytes.Buffer
-			require.NoError(t, f.store.Backup(t.Context(), &archive))
-			time.Sleep(test.age)
-			options := Options{FS: vfs.NewMem(), Directory: fixtureDirectory}
-			require.NoError(t, Restore(&archive, options))
-			requireEqual(t, fmt.Sprint("alarm for ", test), openFixture(t, options).store.Damage() != nil, test.expected)
-		})
-	}
-}
-
 func TestCopyOlderThanTheObjectRetentionRaisesTheAlarm(t *testing.T) {
 	f := openFixture(t, Options{FS: vfs.NewMem(), Objects: new(objecttest.Server), ObjectRetention: 24 * time.Hour})
 	for _, age := range []time.Duration{time.Hour, 25 * time.Hour} {
-		require.NoError(t, f.store.ReportCopy(time.Now().Add(-age)))
+		f.store.ReportCopy(time.Now().Add(-age))
 		requireEqual(t, fmt.Sprint("alarm at the age ", age), f.store.Damage() != nil, age > 24*time.Hour)
 	}
 }
@@ -49,7 +27,7 @@ func TestCopyOlderThanTheObjectRetentionRaisesTheAlarm(t *testing.T) {
 // checkRevertedProcessLosesNoEdit opens one disk twice with the same random ids, which gives the memory of two runs
 // from one snapshot. The clock of the second is set forward by clockStep.
 func checkRevertedProcessLosesNoEdit(t *testing.T, clockStep time.Duration) {
-	hub, origin := newFixture(t), newFixture(t)
+	hub, origin := newHub(t), newFixture(t)
 	require.NoError(t, origin.db.SetRevsLimit(2))
 	origin.put("order", "created")
 	var clockOffset atomic.Int64
@@ -80,6 +58,18 @@ func TestRevertedProcessWhoseClockIsSetLosesNoEdit(t *testing.T) {
 }
 
 func TestRevertedProcessWhoseClockIsNotSetLosesNoEdit(t *testing.T) {
-	knownbug.ExpectFailure(t, 25, "the hub has lost the confirmed edit")
 	bubbletest.Run(t, func(t *testing.T) { checkRevertedProcessLosesNoEdit(t, 0) })
+}
+
+func TestAgeOfACurrentBackupRaisesNoAlarm(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
+		f := openFixture(t, Options{FS: vfs.NewMem(), Directory: fixtureDirectory, Profile: ProfileServer})
+		require.NoError(t, f.store.SaveProfile())
+		var archive bytes.Buffer
+		require.NoError(t, f.store.Backup(t.Context(), &archive))
+		time.Sleep(oldDropDelay + time.Hour)
+		options := Options{FS: vfs.NewMem(), Directory: fixtureDirectory}
+		require.NoError(t, Restore(&archive, options))
+		requireEqual(t, "the alarm is raised", openFixture(t, options).store.Damage() != nil, false)
+	})
 }

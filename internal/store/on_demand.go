@@ -17,15 +17,6 @@ import (
 // A tablet or depot may hold a leaf without the content of an attachment. The reference then has an
 // upstream marker, which commits with the merge, or is durable before an eviction, and is deleted with
 // the reference. An absent file without an upstream or missing marker is lost. A hub has no upstream markers. See journal/on-demand-attachments.md.
-//
-// These keys are metadata, because a repair drops the blob index.
-const (
-	upstreamMarkerPrefix = "attachments/upstream/" // SHA-256, id -> length
-	missingMarkerPrefix  = "attachments/missing/"  // SHA-256, id -> length
-	retainedPrefix       = "attachments/retained/" // SHA-256, id -> Unix time
-	formerChannelPrefix  = "attachments/readers/"  // SHA-256, id with its length, channel -> Unix time
-	pinPrefix            = "attachments/pin/"      // id with its length, name -> 1
-)
 
 // ErrNotDownloaded reports an attachment that is intact on an upstream, as far as this node knows, and is not here.
 var ErrNotDownloaded = errors.New("the attachment is not downloaded")
@@ -56,6 +47,7 @@ type onDemandState struct {
 	pinSemaphore chan struct{}
 	uses         useTimes
 	searches     searchTable
+	unuploaded   unuploadedSet
 	// rollbackSeconds mirrors rollbackTimeKey.
 	rollbackSeconds atomic.Int64
 	// evictor is nil unless the database is on demand.
@@ -73,11 +65,7 @@ func (d *Database) SetAttachmentSource(source AttachmentSource) {
 
 func (d *Database) isHub() bool { return d.engine.store.options.Profile == ProfileServer }
 
-func (d *Database) buildAttachmentKey(prefix string, sha [32]byte, id string) []byte {
-	return append(append(d.space.AppendKey(nil, layout.KindMetadata, prefix), sha[:]...), id...)
-}
-
-// scanAttachmentKeys is scanPaged for the keys of buildAttachmentKey.
+// scanAttachmentKeys is scanPaged for the keys of BuildAttachmentKey.
 func (d *Database) scanAttachmentKeys(prefix string, visit func(sha [32]byte, id string, number int64) error) error {
 	return d.ScanMetadata(prefix, func(key string, value []byte) error {
 		var sha [32]byte
@@ -88,18 +76,9 @@ func (d *Database) scanAttachmentKeys(prefix string, visit func(sha [32]byte, id
 	})
 }
 
-// containsPrefix reports whether any key starts with prefix.
-func (r *reader) containsPrefix(prefix []byte) (exists bool, err error) {
-	err = r.scan(kv.NewPrefixRange(prefix), func(_, _ []byte) error {
-		exists = true
-		return kv.ErrStopIteration
-	})
-	return exists, err
-}
-
 // readUpstreamMarker returns the length of the content, or -1 without a marker.
 func (r *reader) readUpstreamMarker(sha [32]byte, id string) (int64, error) {
-	value, err := r.readValue(r.database.buildAttachmentKey(upstreamMarkerPrefix, sha, id))
+	value, err := r.readValue(r.database.space.BuildAttachmentKey(layout.UpstreamMarkerPrefix, sha, id))
 	if length, size := binary.Uvarint(value); size > 0 {
 		return int64(length), err
 	}
@@ -115,20 +94,20 @@ func (d *Database) findUpstreamMarker(sha [32]byte, id string) (length int64, er
 }
 
 func (t *transaction) setUpstreamMarker(id string, attachment *revtree.Attachment) {
-	t.batch.Set(t.database.buildAttachmentKey(upstreamMarkerPrefix, attachment.SHA256, id), binary.AppendUvarint(nil, uint64(attachment.Length)))
+	t.batch.Set(t.database.space.BuildAttachmentKey(layout.UpstreamMarkerPrefix, attachment.SHA256, id), binary.AppendUvarint(nil, uint64(attachment.Length)))
 }
 
 // isLeftUpstream reports whether id refers to attachment without needing its file.
 func (r *reader) isLeftUpstream(id string, attachment *revtree.Attachment) (bool, error) {
 	length, err := r.readUpstreamMarker(attachment.SHA256, id)
-	isMissing, markerError := r.containsKey(r.database.buildAttachmentKey(missingMarkerPrefix, attachment.SHA256, id))
+	isMissing, markerError := r.containsKey(r.database.space.BuildAttachmentKey(layout.MissingMarkerPrefix, attachment.SHA256, id))
 	return isMissing || length == attachment.Length && r.database.blobs.IsAbsent(attachment.SHA256), errors.Join(err, markerError)
 }
 
 // HasUpstreamAttachments reports whether the database may lack content that it has left to its upstreams.
 func (d *Database) HasUpstreamAttachments() (exists bool, err error) {
 	err = d.read(func(r *reader) (err error) {
-		exists, err = r.containsPrefix(d.space.AppendKey(nil, layout.KindMetadata, upstreamMarkerPrefix))
+		exists, err = layout.ContainsPrefix(layoutReader{r}, d.space.AppendKey(nil, layout.KindMetadata, layout.UpstreamMarkerPrefix))
 		return err
 	})
 	return exists, err
@@ -173,7 +152,7 @@ func (d *Database) downloadAndOpen(ctx context.Context, id string, attachment re
 	defer downloader.ReleaseDownload(id, attachment)
 	d.onDemand.uses.recordUse(attachment.SHA256)
 	content, err := d.openBlob(attachment.SHA256)
-	if isLostBlob(err) {
+	if blob.IsLost(err) {
 		return nil, fmt.Errorf("%w: the downloaded file is damaged", ErrNotDownloaded)
 	}
 	return content, kv.ClassifyError(err)
@@ -191,7 +170,9 @@ func (h *Handle) FetchViewedAttachment(ctx context.Context, id string, attachmen
 	}
 	content, err := h.FetchAttachment(ctx, id, attachment.SHA256) // It also reports corruption.
 	switch isRemoved := errors.Is(err, ErrNotFound) && !errors.Is(err, ErrNotDownloaded); {
-	case errors.Is(err, ErrContentMissing), isRemoved && attachment.RequiresProof:
+	case errors.Is(err, ErrContentMissing):
+		return nil, fmt.Errorf("attachment %.200q of document %q: %w", attachment.Name, id, err)
+	case isRemoved && attachment.RequiresProof:
 		return nil, fmt.Errorf("attachment %.200q of document %q: %w", attachment.Name, id, ErrContentMissing)
 	case isRemoved:
 		return d.downloadAndOpen(ctx, id, attachment)
@@ -226,7 +207,7 @@ type MissingAttachment struct {
 // It omits those of hidden documents, which the node may no longer read, and those of ListMissingContent.
 func (d *Database) ListMissingAttachments(includesUnpinned bool) (missing []MissingAttachment, err error) {
 	addIfAbsent := func(sha [32]byte, id string) {
-		if d.blobs.IsAbsent(sha) && !d.isContentMissing(id, sha) {
+		if d.blobs.IsAbsent(sha) && !d.IsContentMissing(id, sha) {
 			missing = append(missing, MissingAttachment{id, sha})
 		}
 	}
@@ -234,7 +215,7 @@ func (d *Database) ListMissingAttachments(includesUnpinned bool) (missing []Miss
 		err = d.visitPinnedBlobs(addIfAbsent)
 		return missing, err
 	}
-	err = d.scanAttachmentKeys(upstreamMarkerPrefix, func(sha [32]byte, id string, _ int64) error {
+	err = d.scanAttachmentKeys(layout.UpstreamMarkerPrefix, func(sha [32]byte, id string, _ int64) error {
 		return d.read(func(r *reader) error {
 			pointer, err := r.readHeader(id)
 			if err == nil && pointer.IsVisible() {
@@ -249,10 +230,10 @@ func (d *Database) ListMissingAttachments(includesUnpinned bool) (missing []Miss
 // ClearUpstreamMarkers ends the on-demand mode for each attachment that is downloaded or no longer referenced.
 // No eviction may be running.
 func (d *Database) ClearUpstreamMarkers() error {
-	return d.scanAttachmentKeys(upstreamMarkerPrefix, func(sha [32]byte, id string, _ int64) error {
+	return d.scanAttachmentKeys(layout.UpstreamMarkerPrefix, func(sha [32]byte, id string, _ int64) error {
 		return d.blobIndex.updateReferences(id, func(t *transaction, c *change) error {
 			if !d.blobs.IsAbsent(sha) || c.loadError == nil && c.blobs.previous[sha] == 0 {
-				t.batch.Delete(d.buildAttachmentKey(upstreamMarkerPrefix, sha, id))
+				t.batch.Delete(d.space.BuildAttachmentKey(layout.UpstreamMarkerPrefix, sha, id))
 			}
 			return nil
 		})

@@ -29,7 +29,7 @@ func TestMergeUnderAFormerGrantAdmitsUnobtainableContent(t *testing.T) {
 
 func TestReadDuringTheRemovalAndReturnOfAnAttachmentRaisesNoAlarm(t *testing.T) {
 	bubbletest.Run(t, func(t *testing.T) {
-		hub := newFixture(t)
+		hub := newHub(t)
 		photo := hub.putAttachments("order", "crew", "photo")[0]
 		// Each opening of the file by the reader runs one step.
 		steps, isRunning := make(chan func(), 2), new(atomic.Bool)

@@ -4,22 +4,11 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/portmere/coppice/internal/revtree"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
-func TestDeviceThatOnlyPullsGetsAMigratedDeletion(t *testing.T) {
-	knownbug.ExpectFailure(t, 15, "feed of the crew")
-	hub := newServerFixture(t, ProfileServer)
-	hub.apply(newStockEdit(t, nil, "2-t", "1-a"))
-	requireEqual(t, "feed of the crew", getIDs(scanAll(t, hub.db.WithAccess(buildAccess("crew")), "")), []string{"a"})
-}
-
-func TestStockResolutionHasOneResultAfterALostOffer(t *testing.T) {
-	knownbug.ExpectFailure(t, 30, "HasDeleteConflict")
+func TestStockResolutionHasOneResultAcrossARestart(t *testing.T) {
 	hub := newServerFixture(t, ProfileServer)
 	hub.addBranch("a", []string{"crew"}, "1-root")
 	hub.addBranch("a", []string{"crew"}, "2-loser", "1-root")
@@ -32,9 +21,8 @@ func TestStockResolutionHasOneResultAfterALostOffer(t *testing.T) {
 	hub.requireDeleteConflict("a", false)
 }
 
-// An export of release 0.3.0 has only the leaves and their paths.
+// Another tool's export has only the leaves and their paths.
 func TestImportWithoutRoutingReturnsNoConflictToAFormerCrew(t *testing.T) {
-	knownbug.ExpectFailure(t, 60, "Audience = [current former]")
 	hub := newServerFixture(t, ProfileServer)
 	hub.addBranch("a", []string{"former"}, "3-stale", "2-stale", "1-root")
 	hub.addBranch("a", []string{"current"}, "2-moved", "1-root")
@@ -42,8 +30,7 @@ func TestImportWithoutRoutingReturnsNoConflictToAFormerCrew(t *testing.T) {
 }
 
 func TestDeviceWithoutAnyGrantDropsALeafThatAnInflatedCounterCovers(t *testing.T) {
-	knownbug.ExpectFailure(t, 70, "outside the granted channels")
-	hub, tablet := openFixture(t, Options{FS: vfs.NewMem(), FingerprintBytes: -1}), newFixture(t)
+	hub, tablet := newServerFixture(t, ProfileServer), newFixture(t)
 	require.NoError(t, errors.Join(hub.db.SetRevsLimit(1), tablet.db.SetSubscription([]string{"crew"})))
 	tablet.put("order", "first", "crew")
 	pullDocument(t, tablet, hub, "order")

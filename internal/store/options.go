@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/portmere/coppice/internal/blob"
+	"github.com/portmere/coppice/internal/shard"
 	"github.com/portmere/coppice/internal/store/kv"
 )
 
@@ -41,8 +42,8 @@ type Options struct {
 	Logger *slog.Logger
 	// CacheBytes is the block cache size. Zero selects the profile's default.
 	CacheBytes int64
-	// FingerprintBytes is the per-database budget for fingerprints of pruned revision ids.
-	// Zero selects the profile's default, and a negative value disables fingerprints.
+	// FingerprintBytes is a tablet's per-database budget for fingerprints of pruned revision ids.
+	// Zero selects the default, and a negative value keeps only those of unacknowledged edits. Servers ignore it.
 	FingerprintBytes int64
 	// AlterStamps, if set, may overwrite the delta stamps of a record before it is stored. It injects faults.
 	AlterStamps func(stamps []byte)
@@ -52,6 +53,8 @@ type Options struct {
 	ObserveFsync func(time.Duration)
 	// ObserveMigration, if set, is called once an existing directory has become unreadable for earlier versions.
 	ObserveMigration func(formatVersion int)
+	// ShardLayout is zero unless the store is that of a hub or gateway in a sharded fleet. With ProfileDepot, it selects a hub's resource budget.
+	ShardLayout shard.Layout
 	// RestoresDetached makes Restore create a directory that IsDetached.
 	RestoresDetached bool
 	// BackupFileTime stands in for the time of a backup that states none, as those of formats 1 to 3. It may be zero.
@@ -86,6 +89,9 @@ func (o Options) getTuning() tuning {
 	switch o.Profile {
 	case ProfileServer:
 	case ProfileDepot:
+		if o.ShardLayout.Count > 0 {
+			break
+		}
 		t = tuning{reserveDiskBytes: 64 << 20, maxBatchBytes: 1 << 20, Tuning: kv.Tuning{
 			CacheBytes: 64 << 20, MemtableBytes: 8 << 20, TableBytes: 4 << 20, MaxOpenFiles: 500, MaxCompactions: 1,
 		}}

@@ -4,17 +4,18 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/portmere/coppice/internal/store/repair"
 	"github.com/portmere/coppice/test/require"
 )
 
 func TestStaleReadPolicyRefusesOnlyWhatTheDamageTouched(t *testing.T) {
 	f, cause := newFixture(t), errors.New("not ready")
 	intact, reverted := f.put("intact", "body", "1"), f.put("reverted", "body", "1")
-	ids := damagedIDs{}
-	ids.add("reverted")
-	ids.add("lost")
+	ids := repair.DamagedIDs{}
+	ids.Add("reverted")
+	ids.Add("lost")
 	require.NoError(t, f.db.updateSettings(func(s *settings) error {
-		s.beginRecovery(new(damageScope).extend(ids), f.db.DurableSequence())
+		s.beginRecovery(new(repair.DamageScope).Extend(ids), f.db.DurableSequence())
 		return nil
 	}))
 	guarded := f.WithStaleReadPolicy(StaleReadPolicy{Cause: cause})

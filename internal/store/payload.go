@@ -42,6 +42,7 @@ func (r *reader) loadPrivateState(id string, h *layout.Header) (*revtree.State, 
 	} else if state, err = revtree.DecodeState(getEncodedState(stored.Payload)); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrCorruption, err)
 	}
+	r.database.migrateRouting(id, state, h)
 	// A repair has no digest for a narrow state, which the checksum of its record covers.
 	if h.Digest != 0 && state.Digest() != h.Digest {
 		return nil, fmt.Errorf("%w: digest %016x, expected %016x", ErrCorruption, state.Digest(), h.Digest)
@@ -64,11 +65,12 @@ func (r *reader) loadBody(id string, leaf *revtree.Leaf) ([]byte, error) {
 // appendPayload appends the payload for c.state, and may add further keys to t.batch.
 // c.next is complete except for its sequence.
 func (t *transaction) appendPayload(dst []byte, c *change) ([]byte, error) {
+	t.recordOwnWriter(c)
 	if err := t.writeFingerprints(c); err != nil {
 		return nil, fmt.Errorf("read the fingerprints of document %q: %w", c.id, err)
 	}
 	if c.state.IsWide() {
-		return c.state.FlushParts(dst, newPartWriter(t, c.id)), nil
+		return t.appendWidePayload(dst, c), nil
 	}
 	return t.appendNarrowPayload(dst, c), nil
 }
@@ -96,18 +98,17 @@ func (t *transaction) finishPayload(c *change, isStored bool) {
 // buildOptions returns the options for a mutation of c.state.
 func (t *transaction) buildOptions(c *change, admit func(added []*revtree.Leaf, newChannels []string) error) revtree.Options {
 	d := t.database
-	options := revtree.Options{
+	return revtree.Options{
 		DocumentID: c.id, Writer: d.writers.getWriter(c.id), RevsLimit: d.RevsLimit(), Admit: admit, RankBody: rankBody,
 		ReplaceWriter: func() revtree.WriterID {
 			d.writers.replaceWriter()
 			return d.writers.getWriter(c.id)
 		},
+		OnPrune:          func(generation, fingerprint uint64) { t.addFingerprint(c, generation, fingerprint) },
+		HasFingerprint:   func(generation, fingerprint uint64) bool { return t.hasFingerprint(c, generation, fingerprint) },
+		LoadGaps:         func() *revtree.Gaps { return &t.loadGaps(c).Gaps },
+		IsUnacknowledged: func(leaf *revtree.Leaf) bool { return t.reader.isUnacknowledged(c.id, &c.previous, leaf) },
 	}
-	if d.fingerprints.getBudget() > 0 {
-		options.OnPrune = c.addFingerprint
-		options.WasPruned = func(revision revtree.RevisionID) bool { return t.wasPruned(c, revision) }
-	}
-	return options
 }
 
 // BuildPath returns revision and its ancestors, newest first, as a stock peer expects them.

@@ -3,16 +3,12 @@ package store
 import (
 	"errors"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
-
-func (f *fixture) enablePendingRevisions(isWithdrawn bool) {
-	f.store.SetWithdrawalCheck(func(string, Access, time.Time) (bool, error) { return isWithdrawn, nil })
-}
 
 // newStockEdit returns a replicated edit. Without channels it is a tombstone.
 func newStockEdit(t *testing.T, channels []string, path ...string) Edit {
@@ -29,6 +25,14 @@ func requireForbiddenEdit(t *testing.T, h *Handle, edit Edit) {
 	require.ErrorIs(t, err, ErrForbidden)
 }
 
+// reviewRecords judges the pending records of the hub f by the grants of senders.
+func (f *fixture) reviewRecords(senders ...Access) {
+	f.t.Helper()
+	f.store.SetPendingAuthority(fixedAuthority(senders))
+	_, err := f.db.ReviewPendingRecords(f.t.Context(), func(string, uint64) (bool, bool) { return true, false })
+	require.NoError(f.t, err)
+}
+
 func TestRefusedStockRevisionIsAppliedWhenTheHistoryAllowsIt(t *testing.T) {
 	shared := []string{"crew", "office"}
 	for name, test := range map[string]struct {
@@ -41,39 +45,50 @@ func TestRefusedStockRevisionIsAppliedWhenTheHistoryAllowsIt(t *testing.T) {
 	} {
 		for _, arrival := range []string{"write", "merge", "merge after a crash"} {
 			t.Run(name+"/"+arrival, func(t *testing.T) {
-				server, peer := newFixture(t), newFixture(t)
-				server.enablePendingRevisions(false)
+				server, peer := newServerFixture(t, ProfileServer), newServerFixture(t, ProfileServer)
 				if test.hasOldState {
-					server.addBranch("a", []string{"office"}, "1-a")
+					peer.addBranch("a", []string{"office"}, "1-a")
+					require.NoError(t, copyDocument(t, peer.Handle, server.Handle, "a", false).Err)
 				}
 				device, feed := server.db.WithAccess(buildAccess("crew")), scanAll(t, server.Handle, "")
-				requireForbiddenEdit(t, device, newStockEdit(t, test.channels, "3-c", "2-b", "1-a"))
+				_, err := writeEdit(device, newStockEdit(t, test.channels, "3-c", "2-b", "1-a"))
+				requireEqual(t, "push is refused", errors.Is(err, ErrForbidden), test.channels != nil)
 				requireEqual(t, "feed after the refusal", scanAll(t, server.Handle, ""), feed)
 
 				if arrival == "merge after a crash" {
 					server.crash(vfs.CrashCloneCfg{})
-					server.enablePendingRevisions(false)
 				}
 				if peer.addBranch("a", shared, "2-b", "1-a"); arrival == "write" {
 					server.addBranch("a", shared, "2-b", "1-a")
 				} else {
 					require.NoError(t, copyDocument(t, peer.Handle, server.Handle, "a", false).Err)
 				}
-				require.NoError(t, server.db.WaitUntilDurable())
+				server.reviewRecords(buildAccess("crew"))
 				requireEqual(t, "leaves", server.getLeaves("a"), parsePath(t, "3-c"))
 			})
 		}
 	}
 }
 
+// A server reviews its records as soon as its store is open, and gets its authority later.
+func TestReviewWithoutAnAuthorityKeepsTheVerdict(t *testing.T) {
+	server := newServerFixture(t, ProfileServer)
+	requireForbiddenEdit(t, server.db.WithAccess(buildAccess("crew")), newStockEdit(t, []string{"crew", "office"}, "2-b", "1-a"))
+	expected := server.db.pending.listAll()[0].Reason
+	server.reopen()
+	_, err := server.db.ReviewPendingRecords(t.Context(), func(string, uint64) (bool, bool) { return true, false })
+	require.NoError(t, err)
+	requireEqual(t, "reason", server.db.pending.listAll()[0].Reason, expected)
+}
+
 func TestPendingRevisionKeepsItsAttachment(t *testing.T) {
-	server := newFixture(t)
-	server.enablePendingRevisions(false)
+	server := newServerFixture(t, ProfileServer)
 	edit := newStockEdit(t, []string{"crew", "office"}, "2-b", "1-a")
 	edit.Attachments = append(edit.Attachments, server.putBlob("photo", "content"))
 	requireForbiddenEdit(t, server.db.WithAccess(buildAccess("crew")), edit)
 	require.NoError(t, server.db.Compact(t.Context()))
 	server.addBranch("a", edit.Channels, "1-a")
+	server.reviewRecords(buildAccess("crew"))
 	requireEqual(t, "leaves", server.getLeaves("a"), parsePath(t, "2-b"))
 }
 
@@ -83,18 +98,20 @@ func TestPendingRevisionGrantsNoAccess(t *testing.T) {
 		isWithdrawn bool
 	}{"another crew's document": {"other", false}, "withdrawn credential": {"crew", true}} {
 		t.Run(name, func(t *testing.T) {
-			server := newFixture(t)
-			server.enablePendingRevisions(false)
-			requireForbiddenEdit(t, server.db.WithAccess(buildAccess("crew")), newStockEdit(t, nil, "2-b", "1-a"))
-			server.enablePendingRevisions(test.isWithdrawn)
-			server.addBranch("a", []string{test.channel}, "1-a")
+			server := newServerFixture(t, ProfileServer)
+			require.NoError(t, pushStockEdit(server.db.WithAccess(buildAccess("crew")), newStockEdit(t, nil, "2-b", "1-a")))
+			if server.addBranch("a", []string{test.channel}, "1-a"); test.isWithdrawn {
+				server.reviewRecords()
+			} else {
+				server.reviewRecords(buildAccess("crew"))
+			}
 			requireEqual(t, "leaves", server.getLeaves("a"), parsePath(t, "1-a"))
 		})
 	}
 }
 
 func TestFormerAccessAllowsAReplicatedEdit(t *testing.T) {
-	hub := newFixture(t)
+	hub := newServerFixture(t, ProfileServer)
 	hub.addBranch("a", []string{"old"}, "1-a")
 	device := hub.db.WithAccess(buildAccess("new")).WithFormerAccess(func() ([]Access, error) { return []Access{buildAccess("old")}, nil })
 	requireForbiddenEdit(t, device, newStockEdit(t, []string{"new"}, "2-b", "1-a"))
@@ -107,14 +124,14 @@ func TestFormerAccessAllowsAReplicatedEdit(t *testing.T) {
 }
 
 func TestResolutionTombstoneWaitsForItsPendingWinner(t *testing.T) {
-	server := newFixture(t)
-	server.enablePendingRevisions(false)
+	server := newServerFixture(t, ProfileServer)
 	server.addBranch("a", []string{"crew"}, "1-a")
 	winner := newStockEdit(t, []string{"crew", "office"}, "2-c", "1-a")
 	_, err := server.db.WithAccess(buildAccess("crew")).Write([]Edit{newStockEdit(t, nil, "3-t", "2-b", "1-a"), winner})
 	require.NoError(t, err)
 	requireEqual(t, "leaves before the winner", server.getLeaves("a"), parsePath(t, "1-a"))
 	server.apply(winner)
+	server.reviewRecords(buildAccess("crew"))
 	requireEqual(t, "leaves after the winner", server.getLeaves("a"), parsePath(t, "2-c", "3-t"))
 	require.NoError(t, server.View("a", func(d *Document) error {
 		requireEqual(t, "IsConflicted", d.State.IsConflicted(), false)
@@ -123,10 +140,23 @@ func TestResolutionTombstoneWaitsForItsPendingWinner(t *testing.T) {
 }
 
 func TestTombstoneDoesNotWaitForARefusedAncestor(t *testing.T) {
-	server := newFixture(t)
-	server.enablePendingRevisions(false)
+	server := newServerFixture(t, ProfileServer)
 	server.addBranch("a", []string{"crew"}, "1-a")
 	_, err := server.db.WithAccess(buildAccess("crew")).Write([]Edit{newStockEdit(t, []string{"office"}, "2-b", "1-a"), newStockEdit(t, nil, "3-t", "2-b", "1-a")})
 	require.NoError(t, err)
 	requireEqual(t, "leaves", server.getLeaves("a"), parsePath(t, "3-t"))
+}
+
+// A sender whose copy is damaged requests the content under the document's id.
+func TestSenderCanFetchTheAttachmentOfItsPendingRecord(t *testing.T) {
+	knownbug.ExpectFailure(t, 643, "document not found")
+	hub := newHub(t)
+	hub.put("a", "1", "crew")
+	sender, edit := hub.db.WithAccess(Access{Name: "tablet", ReadAll: true, Write: []string{"other"}}), newStockEdit(t, []string{"crew"}, "1-b")
+	edit.Attachments = append(edit.Attachments, hub.putBlob("photo", "content"))
+	requireForbiddenEdit(t, sender, edit)
+	requireEqual(t, "record count", len(hub.listRecordIDs()), 1)
+	content, err := sender.ServeAttachment("session", "a", edit.Attachments[0].SHA256)
+	require.NoError(t, err)
+	require.NoError(t, content.Close())
 }

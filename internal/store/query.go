@@ -1,367 +1,144 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"slices"
-	"sync/atomic"
 
-	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/index"
-	"github.com/portmere/coppice/internal/revtree"
-	"github.com/portmere/coppice/internal/selector"
 	"github.com/portmere/coppice/internal/store/kv"
 	"github.com/portmere/coppice/internal/store/layout"
+	"github.com/portmere/coppice/internal/store/queries"
 )
 
-const (
-	// queryPageBytes ends a page of rows. rowOverheadBytes is charged for each leaf of a row.
-	queryPageBytes   = 2 << 20
-	rowOverheadBytes = 256
-	// maxCandidateBatch bounds the candidates that are read together, and candidatesPerWorker the readers for them.
-	maxCandidateBatch   = 1024
-	candidatesPerWorker = 16
+// Package queries documents these types.
+type (
+	Query        = queries.Query
+	Row          = queries.Row
+	QueryCursor  = queries.Cursor
+	CountQuery   = queries.CountQuery
+	CountVisitor = queries.CountVisitor
 )
 
-// Costs of a query, relative to skipping one index entry; see journal/queries.md.
-const (
-	pointReadCost = 100
-	// sweepReadCost is a quarter of the real cost, since a scan that has wasted that much is likely to waste more.
-	sweepReadCost = 4
-	// minSweepCheckCost is the waste at which a cursor first considers a sweep.
-	minSweepCheckCost = 4096
-)
-
-// A Query selects the readable winners that match Selector, except tombstones and design documents.
-type Query struct {
-	Selector *selector.Selector
-	// Order limits the result to the documents in an index, which need not be stored. nil is the order of ids.
-	Order        *index.Definition
-	IsDescending bool
-	// IncludesConflicts adds _conflicts to the documents, also for Selector.
-	IncludesConflicts bool
-	// After is the Position of an earlier row, or nil.
-	After []byte
-	Limit int
-}
-
-// A Row is one result of a query. It stays valid.
-type Row struct {
-	Position []byte
-	ID       string
-	State    *revtree.State
-	// Winner has its Body, and JSON is the document with its special members.
-	Winner revtree.Leaf
-	JSON   []byte
-}
-
-// A QueryCursor returns the rows of a Query in the order of their positions.
-//
-// It has two sources of candidates with the same order. An ordered scan of the stored index, or of the
-// pointers, can stop early. A sweep reads every readable record in storage order, which is far cheaper per
-// document, and keeps the first matches. The cursor scans until a sweep would have been cheaper.
-type QueryCursor struct {
-	handle *Handle
-	// query.After and query.Limit advance with the results.
-	query     Query
-	intervals []selector.Interval
-
-	candidates        []queryCandidate
-	maxCandidateBytes int
-	// isExhausted is set if no candidate follows candidates.
-	isExhausted, usesSweep     bool
-	wastedCost, sweepCheckCost int
-	documentCount              atomic.Int64
-
-	// snapshot and closeSnapshot are set by the first ReadPage.
-	snapshot      *bodySnapshot
-	closeSnapshot context.CancelFunc
-}
-
-// A queryCandidate is a position, and the id that ends it.
-type queryCandidate struct {
-	position []byte
-	idLength int
-}
+// MaxIndexCount is queries.MaxIndexCount.
+const MaxIndexCount = queries.MaxIndexCount
 
 // NewQueryCursor starts query.
 func (h *Handle) NewQueryCursor(query Query) *QueryCursor {
-	c := &QueryCursor{handle: h, query: query, intervals: index.ComputeIDIntervals(query.Selector), sweepCheckCost: minSweepCheckCost}
-	if query.Order != nil {
-		c.intervals, _ = query.Order.ComputeIntervals(query.Selector)
-	}
-	c.maxCandidateBytes = int(h.database.engine.store.tuning.MemtableBytes / 4)
-	// Only a sweep sees every document that may be out of date, and its _conflicts.
-	c.usesSweep = h.staleReadPolicy != nil && !h.staleReadPolicy.AreHeldDocumentsCurrent || query.Order != nil && query.Order.MayFilterConflicts()
-	return c
+	return queries.NewCursor(querySource{h}, h.buildCursorOptions(), query)
 }
 
-// IsDone reports whether the last page has been read.
-func (c *QueryCursor) IsDone() bool {
-	return c.query.Limit == 0 || c.isExhausted && len(c.candidates) == 0
+// CountMatches is queries.CountMatches under the grants of h.
+func (h *Handle) CountMatches(ctx context.Context, query CountQuery, visit CountVisitor) (documentCount int64, err error) {
+	return queries.CountMatches(ctx, querySource{h}, h.buildCursorOptions(), query, visit)
 }
 
-// CountDocuments returns the number of readable documents that were examined.
-func (c *QueryCursor) CountDocuments() int64 { return c.documentCount.Load() }
-
-// Close releases the snapshot of a cursor that is not done. It is idempotent.
-func (c *QueryCursor) Close() {
-	if c.closeSnapshot != nil {
-		c.closeSnapshot()
-	}
-}
-
-// ReadPage returns the next rows, up to about 2 MiB. All pages come from one durable snapshot,
-// which lasts until the last page, Close, or the end of the first call's ctx.
-func (c *QueryCursor) ReadPage(ctx context.Context) (rows []Row, err error) {
-	if err := c.handle.CheckListing(); err != nil {
-		return nil, err
-	}
-	d := c.handle.database
-	var seenSequence uint64
-	if c.snapshot == nil {
-		var lifetime context.Context
-		lifetime, c.closeSnapshot = context.WithCancel(ctx)
-		if c.snapshot, err = d.openBodySnapshot(lifetime); err != nil {
-			return nil, err
-		}
-		seenSequence = d.feed.findLastChange(c.handle.read)
-	}
-	c.snapshot.mutex.Lock()
-	defer c.snapshot.mutex.Unlock()
-	if err := d.read(func(r *reader) (err error) {
-		if c.snapshot.source == nil {
-			return cmp.Or(c.checkCancellation(ctx), ErrClosed)
-		}
-		if r.pointers, err = c.snapshot.source.NewIterator(); err != nil {
-			return err
-		}
-		var pageBytes atomic.Int64
-		for batchLength := 0; !c.IsDone() && pageBytes.Load() < queryPageBytes; {
-			batchLength = min(max(2*batchLength, c.query.Limit), maxCandidateBatch)
-			if err := c.findCandidates(ctx, r, batchLength); err != nil {
-				return err
-			}
-			if rows, err = c.readCandidates(ctx, r, rows, batchLength, &pageBytes); err != nil {
-				return err
-			}
-		}
-		return nil
-	}); err != nil {
-		return nil, err
-	}
-	if c.IsDone() {
-		c.Close()
-	}
-	return rows, d.waitForSequence(seenSequence)
-}
-
-func (c *QueryCursor) checkCancellation(ctx context.Context) error {
-	if err := ctx.Err(); err != nil {
+// IsIndexBuilt reports whether queries read the entries of definition, instead of every document.
+func (d *Database) IsIndexBuilt(definition *index.Definition) (isBuilt bool, err error) {
+	err = d.read(func(r *reader) (err error) {
+		isBuilt, err = queries.HasCompleteIndex(newQueryReader(r), definition)
 		return err
-	}
-	return c.handle.database.closed.Err()
-}
-
-// findCandidates may find none although isExhausted is not set.
-func (c *QueryCursor) findCandidates(ctx context.Context, r *reader, count int) (err error) {
-	if err := c.checkCancellation(ctx); err != nil || len(c.candidates) > 0 {
-		return err
-	}
-	if !c.usesSweep && c.wastedCost >= c.sweepCheckCost {
-		c.sweepCheckCost = 2 * c.wastedCost
-		if c.usesSweep, err = c.hasFewerDocuments(r, c.wastedCost/sweepReadCost); err != nil {
-			return err
-		}
-	}
-	canScan := !c.usesSweep
-	if canScan && c.query.Order != nil {
-		if canScan, err = r.hasCompleteIndex(c.query.Order); err != nil {
-			return err
-		}
-	}
-	if canScan {
-		return c.scanInOrder(ctx, r, count)
-	}
-	return c.sweep(ctx, r)
-}
-
-// scanInOrder ends after count candidates, or when it is time to consider a sweep.
-func (c *QueryCursor) scanInOrder(ctx context.Context, r *reader, count int) error {
-	space := c.handle.database.space
-	prefix := space.AppendPrefix(nil, layout.KindPointer)
-	if c.query.Order != nil {
-		prefix = space.AppendIndexPrefix(nil, layout.KindIndexEntry, uint64(c.query.Order.ID))
-	}
-	for len(c.intervals) > 0 {
-		interval, rest := c.intervals[0], c.intervals[1:]
-		if c.query.IsDescending {
-			interval, rest = c.intervals[len(rest)], c.intervals[:len(rest)]
-		}
-		visited, isTied := c.findTiedInterval(c.query.After)
-		if !isTied {
-			visited = selector.Interval{Lower: string(c.query.After) + "\x00", Upper: string(c.query.After)}
-		}
-		if len(c.query.After) > 0 && c.query.IsDescending {
-			interval.Upper = min(interval.Upper, visited.Upper)
-		} else if len(c.query.After) > 0 {
-			interval.Lower = max(interval.Lower, visited.Lower)
-		}
-		bounds := kv.Range{Lower: slices.Concat(prefix, []byte(interval.Lower)), Upper: slices.Concat(prefix, []byte(interval.Upper)), Descending: c.query.IsDescending}
-		isStopped := false
-		var tied selector.Interval
-		if err := r.scan(bounds, func(key, value []byte) error {
-			position := key[len(prefix):]
-			if tied, isStopped = c.findTiedInterval(position); isStopped {
-				return kv.ErrStopIteration
-			}
-			idLength, isSkipped, err := c.decodeEntry(position, value)
-			if err != nil {
-				return err
-			}
-			if isSkipped {
-				c.wastedCost++
-			} else {
-				c.candidates = append(c.candidates, queryCandidate{bytes.Clone(position), idLength})
-			}
-			if isStopped = len(c.candidates) == count || c.wastedCost >= c.sweepCheckCost; !isStopped {
-				return nil
-			}
-			if len(c.candidates) == 0 {
-				c.query.After = bytes.Clone(position)
-			}
-			return kv.ErrStopIteration
-		}); err != nil {
-			return err
-		}
-		if tied.Upper != "" && len(c.candidates) == 0 {
-			return c.sortTiedEntries(ctx, r, prefix, tied)
-		} else if isStopped {
-			return nil
-		}
-		c.intervals = rest
-	}
-	c.isExhausted = true
-	return nil
-}
-
-func (c *QueryCursor) findTiedInterval(position []byte) (selector.Interval, bool) {
-	if c.query.Order == nil {
-		return selector.Interval{}, false
-	}
-	return index.FindTiedInterval(position)
-}
-
-// sortTiedEntries finds the next candidates among the index entries in tied. If there are none, the scan continues past tied.
-func (c *QueryCursor) sortTiedEntries(ctx context.Context, r *reader, prefix []byte, tied selector.Interval) error {
-	first := firstCandidates{query: &c.query, maxBytes: c.maxCandidateBytes}
-	var row Row
-	if err := r.scan(kv.Range{Lower: slices.Concat(prefix, []byte(tied.Lower)), Upper: slices.Concat(prefix, []byte(tied.Upper))}, func(key, value []byte) error {
-		idLength, isSkipped, err := c.decodeEntry(key[len(prefix):], value)
-		if err != nil || isSkipped {
-			return err
-		}
-		id := string(key[len(key)-idLength:])
-		pointer, err := r.readHeader(id)
-		if err != nil || !c.handle.canRead(&pointer) {
-			return err
-		}
-		isMatch, err := c.evaluateDocument(ctx, r, id, &pointer, &row)
-		if isMatch && tied.Contains(row.Position) {
-			first.add(queryCandidate{row.Position, idLength})
-		}
-		return err
-	}); err != nil {
-		return err
-	}
-	first.trim()
-	c.candidates = first.candidates
-	for number := 0; number < len(c.intervals) && len(c.candidates) == 0; number++ {
-		if interval := &c.intervals[number]; c.query.IsDescending {
-			interval.Upper = min(interval.Upper, tied.Lower)
-		} else {
-			interval.Lower = max(interval.Lower, tied.Upper)
-		}
-	}
-	return nil
-}
-
-// decodeEntry decodes an index entry or a pointer, and tells whether it alone rules out its document.
-func (c *QueryCursor) decodeEntry(position, value []byte) (idLength int, isSkipped bool, err error) {
-	if c.query.Order == nil {
-		pointer, err := layout.DecodePointer(value)
-		return len(position), !c.handle.canRead(&pointer) || pointer.Flags&layout.FlagDeleted != 0, err
-	}
-	idLength, channels, err := decodeIndexEntry(position, value)
-	return idLength, len(channels) > 0 && !c.handle.read.MeetsCurrentChannels(channels), err
-}
-
-// readCandidates consumes up to count candidates, and appends those that still match at their position.
-func (c *QueryCursor) readCandidates(ctx context.Context, r *reader, rows []Row, count int, pageBytes *atomic.Int64) ([]Row, error) {
-	batch := make([]Row, min(count, len(c.candidates)))
-	readCount, err := r.runParallel(len(batch), len(batch)/candidatesPerWorker, func(worker *reader, number int) error {
-		position := c.candidates[number].position
-		id := string(position[len(position)-c.candidates[number].idLength:])
-		pointer, err := worker.readHeader(id)
-		if err != nil || !c.handle.canRead(&pointer) {
-			return err
-		}
-		var row Row
-		if isMatch, err := c.evaluateDocument(ctx, worker, id, &pointer, &row); !isMatch || !bytes.Equal(row.Position, position) {
-			return err
-		}
-		batch[number] = row
-		if pageBytes.Add(int64(len(row.JSON)+rowOverheadBytes*row.State.LeafCount())) >= queryPageBytes {
-			return kv.ErrStopIteration
-		}
-		return nil
 	})
-	for number := 0; number < readCount && c.query.Limit > 0; number++ {
-		c.query.After, c.candidates = c.candidates[0].position, c.candidates[1:]
-		if batch[number].State == nil {
-			c.wastedCost += pointReadCost
-		} else {
-			rows = append(rows, batch[number])
-			c.query.Limit--
-		}
-	}
-	return rows, err
+	return isBuilt, err
 }
 
-// evaluateDocument fills row, whose buffers it reuses, if the readable document h matches.
-func (c *QueryCursor) evaluateDocument(ctx context.Context, r *reader, id string, h *layout.Header, row *Row) (isMatch bool, err error) {
-	if err := c.handle.checkCurrent(id, h.Sequence); err != nil {
-		return false, err
+func (h *Handle) buildCursorOptions() queries.CursorOptions {
+	return queries.CursorOptions{
+		ReadChannels: h.read, MayBeStale: h.staleReadPolicy != nil && !h.staleReadPolicy.AreHeldDocumentsCurrent,
+		MaxCandidateBytes: int(h.database.engine.store.tuning.MemtableBytes / 4),
 	}
-	c.documentCount.Add(1)
-	if row.State, err = r.loadQueryableState(id, h); row.State == nil {
-		return false, err
+}
+
+// A queryReader implements queries.Reader.
+type queryReader struct{ layoutReader }
+
+func newQueryReader(r *reader) queries.Reader { return queryReader{layoutReader{r}} }
+
+func (r queryReader) ExpandRecord(stored *layout.Record) error { return r.expandRecord(stored) }
+func (r queryReader) NoteReadError(id string, err error) error {
+	return r.database.noteReadError(id, err)
+}
+func (r queryReader) Close() { r.closeIterators() }
+
+func (r queryReader) Clone() (queries.Reader, error) {
+	if err := r.openSnapshot(); err != nil {
+		return nil, err
 	}
-	row.ID, row.Winner = id, *row.State.Winner()
-	if row.Winner.Body, err = r.loadBody(id, &row.Winner); err != nil {
-		return false, r.database.noteReadError(id, err)
+	pointers, err := r.pointers.Clone()
+	return newQueryReader(&reader{database: r.database, pointers: pointers}), err
+}
+
+// A querySource implements queries.Source.
+type querySource struct{ *Handle }
+
+func (h querySource) CheckOpen() error { return h.database.closed.Err() }
+func (h querySource) CheckCurrent(id string, sequence uint64) error {
+	return h.checkCurrent(id, sequence)
+}
+func (h querySource) CanRead(document *layout.Header) bool   { return h.canRead(document) }
+func (h querySource) ListGrantedChannels() ([]string, error) { return h.expandChannel("") }
+
+func (h querySource) CountDocuments() (liveCount, deletedCount uint64) {
+	info := h.database.Info()
+	return info.DocumentCount, info.DeletedCount
+}
+
+func (h querySource) OpenSnapshot(ctx context.Context) (queries.Snapshot, error) {
+	snapshot, err := h.database.openBodySnapshot(ctx)
+	if err != nil {
+		return nil, err
 	}
-	var options, withConflicts document.RenderOptions
-	for _, leaf := range row.State.Leaves()[1:row.State.LiveLeafCount()] {
-		withConflicts.Conflicts = append(withConflicts.Conflicts, leaf.ID)
+	return querySnapshot{snapshot, h.database.feed.findLastChange(h.read)}, nil
+}
+
+func (h querySource) ReadDurably(use func(queries.Reader) error) error {
+	var seenSequence uint64
+	if err := h.database.read(func(r *reader) error {
+		if err := r.openSnapshot(); err != nil {
+			return err
+		}
+		seenSequence = h.database.feed.findLastChange(h.read)
+		return use(newQueryReader(r))
+	}); err != nil {
+		return err
 	}
-	if c.query.IncludesConflicts {
-		options = withConflicts
+	return h.database.waitForSequence(seenSequence)
+}
+
+// A querySnapshot implements queries.Snapshot. It has no readable change after seenSequence.
+type querySnapshot struct {
+	*bodySnapshot
+	seenSequence uint64
+}
+
+func (s querySnapshot) Read(ctx context.Context, use func(queries.Reader) error) error {
+	d := s.database
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := d.read(func(r *reader) (err error) {
+		if s.source == nil {
+			return cmp.Or(ctx.Err(), d.closed.Err(), ErrClosed)
+		}
+		if r.pointers, err = s.source.NewIterator(); err != nil {
+			return err
+		}
+		return use(newQueryReader(r))
+	}); err != nil {
+		return err
 	}
-	row.JSON = document.AppendJSON(slices.Grow(row.JSON[:0], len(row.Winner.Body)+len(id)+128), id, &row.Winner, options)
-	if isMatch, err := c.query.Selector.MatchesContext(ctx, row.JSON); !isMatch {
-		return false, err
-	}
-	if c.query.Order == nil {
-		row.Position = append(row.Position[:0], id...)
-		return true, nil
-	}
-	indexed := row.JSON
-	if len(withConflicts.Conflicts) > 0 && c.query.Order.MayFilterConflicts() {
-		indexed = document.AppendJSON(nil, id, &row.Winner, withConflicts)
-	}
-	values := c.query.Order.FindValues(indexed)
-	row.Position = c.query.Order.AppendPosition(row.Position[:0], values, id)
-	return values != nil, nil
+	return d.waitForSequence(s.seenSequence)
+}
+
+// An indexedDatabase implements queries.Database.
+type indexedDatabase struct{ *Database }
+
+func (d indexedDatabase) GetAppliedSequence() uint64           { return d.feed.appliedSequence.Load() }
+func (d indexedDatabase) CheckWritable() error                 { return d.checkDocumentWritable() }
+func (d indexedDatabase) LogFailure(message string, err error) { d.collector.logFailure(message, err) }
+
+func (d indexedDatabase) Read(use func(queries.Reader) error) error {
+	return d.read(func(r *reader) error { return use(newQueryReader(r)) })
+}
+
+func (d indexedDatabase) CommitKeys(commit kv.Commit, fill func(kv.Batch)) error {
+	return d.applyKeys(commit, fill)
 }

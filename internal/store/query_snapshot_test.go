@@ -5,13 +5,14 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/portmere/coppice/internal/store/queries"
 	"github.com/portmere/coppice/test/require"
 )
 
 func TestQueryPagesComeFromOneSnapshot(t *testing.T) {
 	f := newFixture(t)
 	putNumber := func(id, number int) {
-		f.extendWinner(Edit{ID: fmt.Sprint(id), Body: fmt.Appendf(nil, `{"n":%d,"padding":%q}`, number, strings.Repeat("x", queryPageBytes/4))})
+		f.extendWinner(Edit{ID: fmt.Sprint(id), Body: fmt.Appendf(nil, `{"n":%d,"padding":%q}`, number, strings.Repeat("x", queries.PageBytes/4))})
 	}
 	for id := range 10 {
 		putNumber(id, id)
@@ -47,7 +48,7 @@ func TestPartialIndexFiltersByConflicts(t *testing.T) {
 }
 
 func TestIndexThatADeviceReturnsIsIgnored(t *testing.T) {
-	hub, restored := newFixture(t), newFixture(t)
+	hub, restored := newHub(t), newFixture(t)
 	hub.apply(Edit{ID: "_design/a", Body: []byte(`{"channels":["crew"],"language":"query"}`), Channels: []string{"crew"}})
 	tablet := newSubscriber(t, hub, "crew")
 	copyDocument(t, hub.Handle, tablet.Handle, "_design/a", true)
@@ -56,7 +57,7 @@ func TestIndexThatADeviceReturnsIsIgnored(t *testing.T) {
 }
 
 func TestSubscriberDeletesItsEarlierIndexBesideThatOfTheHub(t *testing.T) {
-	hub := newFixture(t)
+	hub := newHub(t)
 	pulled := hub.apply(Edit{ID: "_design/a", Body: []byte(`{"channels":["crew"],"language":"query"}`), Channels: []string{"crew"}})
 	tablet := newSubscriber(t, hub, "crew")
 	own := tablet.apply(Edit{ID: "_design/a", Body: []byte(`{"language":"query"}`)})

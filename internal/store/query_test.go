@@ -18,6 +18,7 @@ import (
 	"github.com/portmere/coppice/internal/selector"
 	"github.com/portmere/coppice/internal/store/kv"
 	"github.com/portmere/coppice/internal/store/layout"
+	"github.com/portmere/coppice/internal/store/queries"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -90,7 +91,7 @@ func (f *fixture) extendWinner(edit Edit) {
 
 func (f *fixture) waitForIndexes() {
 	f.t.Helper()
-	require.WaitUntil(f.t, "the indexes are built", func() bool { return f.db.indexes.builder.requestCount.Load() == 0 })
+	require.WaitUntil(f.t, "the indexes are built", func() bool { return !f.db.indexes.IsBuilding() })
 }
 
 func formatRows(rows []Row) (documents []string) {
@@ -142,7 +143,7 @@ func queryByListing(t testing.TB, h *Handle, query Query) (documents []string) {
 		text := document.AppendJSON(nil, d.ID, winner, document.RenderOptions{})
 		isIndexed := !slices.ContainsFunc(fields, func(field index.Field) bool { return field.Path.Find(text) == nil }) &&
 			(query.Order == nil || query.Order.Filter == nil || query.Order.Filter.Matches(text))
-		if isIndexed && !isDesignID(d.ID) && query.Selector.Matches(text) {
+		if isIndexed && !document.IsDesignID(d.ID) && query.Selector.Matches(text) {
 			documents = append(documents, string(text))
 		}
 		return nil
@@ -267,14 +268,13 @@ func TestSweepContinuesPastItsMemoryLimit(t *testing.T) {
 	unstored, err := index.Parse([]byte(`{"fields":["n"]}`))
 	require.NoError(t, err)
 	query := Query{Selector: parseTestSelector(t, `{}`), Order: unstored, IsDescending: true, Limit: 2000}
-	cursor := f.NewQueryCursor(query)
-	cursor.maxCandidateBytes = 4 << 10
+	cursor := queries.NewCursor(querySource{f.Handle}, queries.CursorOptions{MaxCandidateBytes: 4 << 10}, query)
 	requireEqual(t, "result", formatRows(readRows(t, cursor)), queryByListing(t, f.Handle, query))
 	requireEqual(t, "several sweeps", cursor.CountDocuments() > 5000, true)
 }
 
 func TestIndexIsBuiltDuringWrites(t *testing.T) {
-	const documentCount = 5 * buildPageCount
+	const documentCount = 5 * queries.BuildPageCount
 	f := newFixture(t)
 	f.putNumbered(documentCount)
 	var writers sync.WaitGroup

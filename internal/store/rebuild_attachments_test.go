@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,18 +11,27 @@ import (
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/layout"
 	"github.com/portmere/coppice/test/bubbletest"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
 // rebuildLosses selects what a hub loses besides a record. The indexes are its pointer and its reference.
-type rebuildLosses struct{ indexes, settings, referenceLog bool }
+type rebuildLosses struct {
+	indexes, settings, referenceLog bool
+	// precedesLog attaches the photo before the first on-demand node. It requires a synctest bubble.
+	precedesLog bool
+}
 
 // rebuildWithoutOrder leaves the document "order" only on an on-demand tablet.
 func rebuildWithoutOrder(t *testing.T, losses rebuildLosses) (hub, tablet *fixture, photo revtree.Attachment) {
 	hub, tablet = openFixture(t, Options{FS: vfs.NewCrashableMem(), Directory: fixtureDirectory, Profile: ProfileServer}), newFixture(t)
-	require.NoError(t, hub.db.NoteOnDemandNodes())
+	if !losses.precedesLog {
+		require.NoError(t, hub.db.NoteOnDemandNodes())
+	}
 	photo = hub.putAttachments("order", "crew", "photo")[0]
+	if losses.precedesLog {
+		require.NoError(t, hub.db.NoteOnDemandNodes())
+		time.Sleep(time.Second)
+	}
 	_, err := tablet.Merge(MergeBatch{FromUpstream: true, LeavesAttachments: true, Documents: []Incoming{
 		{ID: "order", Transfer: readTransfer(t, hub.Handle, TransferRequest{ID: "order"}, nil).Data},
 	}})
@@ -35,7 +45,9 @@ func rebuildWithoutOrder(t *testing.T, losses rebuildLosses) (hub, tablet *fixtu
 		lostKeys = append(lostKeys, space.AppendPrefix(nil, layout.KindSettings))
 	}
 	if losses.referenceLog {
-		require.NoError(t, hub.db.getReferenceLogDirectory().ReplaceFile(referenceLogName, nil))
+		for _, name := range []string{referenceLogName, referenceSnapshotName} {
+			require.NoError(t, hub.db.getReferenceLogDirectory().ReplaceFile(name, nil))
+		}
 	}
 	hub.rebuildWithout(lostKeys...)
 	require.NoError(t, hub.db.MarkRecovered())
@@ -71,9 +83,10 @@ func TestReaderReturnsADocumentThatARebuildHasLostWithItsIndexes(t *testing.T) {
 }
 
 func TestReaderReturnsADocumentThatTheReferenceLogLacks(t *testing.T) {
-	knownbug.ExpectFailure(t, 234, "IsIncomplete for a reader = true")
-	hub, tablet, _ := rebuildWithoutOrder(t, rebuildLosses{indexes: true, referenceLog: true})
-	requireEqual(t, "IsIncomplete for a reader", copyDocument(t, tablet.Handle, hub.db.WithAccess(buildAccess("crew")), "order", false).IsIncomplete, false)
+	bubbletest.Run(t, func(t *testing.T) {
+		hub, tablet, _ := rebuildWithoutOrder(t, rebuildLosses{indexes: true, precedesLog: true})
+		requireEqual(t, "IsIncomplete for a reader", copyDocument(t, tablet.Handle, hub.db.WithAccess(buildAccess("crew")), "order", false).IsIncomplete, false)
+	})
 }
 
 func TestReferenceLogOmitsContentThatASenderHasOnlyNamed(t *testing.T) {
@@ -86,7 +99,7 @@ func TestReferenceLogOmitsContentThatASenderHasOnlyNamed(t *testing.T) {
 		Unobtainable: []SoughtAttachment{{"foreign", photo.SHA256, photo.Length}},
 	})
 	require.NoError(t, err)
-	requireEqual(t, "isContentMissing", hub.db.isContentMissing("foreign", photo.SHA256), true)
+	requireEqual(t, "IsContentMissing", hub.db.IsContentMissing("foreign", photo.SHA256), true)
 	require.NoError(t, hub.db.scanReferenceLog(func(_ [32]byte, id string, _ layout.Header) error {
 		requireEqual(t, "logged document", id, "order")
 		return nil
@@ -103,20 +116,24 @@ func TestRebuildWithoutTheSettingsRetainsAttachments(t *testing.T) {
 	hub.requireFiles(photo)
 }
 
-func TestReferenceLogSkipsDamageAndKeepsTwoFiles(t *testing.T) {
-	hub := openFixture(t, Options{FS: vfs.NewMem(), Directory: fixtureDirectory, Profile: ProfileServer})
-	require.NoError(t, hub.db.NoteOnDemandNodes())
-	for _, id := range []string{"first", "second"} {
-		hub.putAttachments(id, "crew", id)
-		require.NoError(t, hub.db.appendReferenceLog(append([]byte{'\n'}, make([]byte, maxReferenceLogBytes)...)))
-	}
-	require.NoError(t, hub.db.appendReferenceLog([]byte("\ntorn")))
-	hub.putAttachments("third", "crew", "third")
-	var ids []string
-	require.NoError(t, hub.db.scanReferenceLog(func(_ [32]byte, id string, header layout.Header) error {
-		requireEqual(t, "Sequence of "+id, header.Sequence, hub.getPointer(id).Sequence)
-		ids = append(ids, id)
-		return nil
-	}))
-	requireEqual(t, "logged documents", strings.Join(ids, " "), "second third")
+func TestReferenceLogSkipsDamageAndKeepsEveryReferenceThroughRotations(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
+		hub := openFixture(t, Options{FS: vfs.NewMem(), Directory: fixtureDirectory, Profile: ProfileServer})
+		require.NoError(t, hub.db.NoteOnDemandNodes())
+		for _, id := range []string{"first", "second"} {
+			hub.putAttachments(id, "crew", id)
+			require.NoError(t, hub.db.appendReferenceLog(append([]byte{'\n'}, make([]byte, minReferenceLogBytes)...)))
+			time.Sleep(time.Second)
+			requireEqual(t, "length of the previous log", hub.db.measureReferenceFile(previousReferenceLogName), -1)
+		}
+		require.NoError(t, hub.db.appendReferenceLog([]byte("\ntorn")))
+		hub.putAttachments("third", "crew", "third")
+		var ids []string
+		require.NoError(t, hub.db.scanReferenceLog(func(_ [32]byte, id string, header layout.Header) error {
+			requireEqual(t, "Sequence of "+id, header.Sequence, hub.getPointer(id).Sequence)
+			ids = append(ids, id)
+			return nil
+		}))
+		requireEqual(t, "logged documents", strings.Join(slices.Sorted(slices.Values(ids)), " "), "first second third")
+	})
 }

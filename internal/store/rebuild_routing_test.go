@@ -10,7 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/portmere/coppice/internal/store/kv"
-	"github.com/portmere/coppice/test/knownbug"
+	"github.com/portmere/coppice/internal/store/layout"
+	"github.com/portmere/coppice/test/bubbletest"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -69,7 +70,7 @@ func runRebuildRouting(t *testing.T, seed uint64, isDamaged bool) (routing []str
 	if isDamaged {
 		// A block holds adjacent keys. The highest revisions come first.
 		prefixLength := len(peer.db.space.AppendWidePrefix(nil, "wide"))
-		part := []byte{partBody, partLeaf, partVersionVector}[random.IntN(3)]
+		part := []byte{layout.PartBody, layout.PartLeaf, layout.PartVersionVector}[random.IntN(3)]
 		lost := slices.DeleteFunc(sentParts, func(key []byte) bool { return key[prefixLength] != part })
 		peer.rebuildWithout(lost[:1+random.IntN(min(4, len(lost)))]...)
 	}
@@ -88,17 +89,77 @@ func runRebuildRouting(t *testing.T, seed uint64, isDamaged bool) (routing []str
 	return routing
 }
 
+// requireEqualRoutingAfterRebuild gives both runs the same clock, which decides between concurrent moves.
+func requireEqualRoutingAfterRebuild(t *testing.T, seed uint64) {
+	var damaged, intact []string
+	bubbletest.Run(t, func(t *testing.T) { damaged = runRebuildRouting(t, seed, true) })
+	bubbletest.Run(t, func(t *testing.T) { intact = runRebuildRouting(t, seed, false) })
+	requireEqual(t, "routing", damaged, intact)
+}
+
 func TestRebuildOfAWideDocumentChangesNoRouting(t *testing.T) {
 	for seed := range uint64(200) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			requireEqual(t, "routing", runRebuildRouting(t, seed, true), runRebuildRouting(t, seed, false))
+			requireEqualRoutingAfterRebuild(t, seed)
 		})
 	}
 }
 
 // In this history the second hub has an unsent edit, and loses a tombstone that the first still takes for a deletion.
 func TestRebuildOfAWideDocumentReopensNoDeleteConflict(t *testing.T) {
-	knownbug.ExpectFailure(t, 6, "delete conflict: true")
-	requireEqual(t, "routing", runRebuildRouting(t, 546, true), runRebuildRouting(t, 546, false))
+	requireEqualRoutingAfterRebuild(t, 546)
+	requireEqualRoutingAfterRebuild(t, 972)
+}
+
+func TestRebuildWithoutAnyRoutingShowsADocumentToNoFormerHolder(t *testing.T) {
+	hub := newHub(t)
+	for index := range 20 {
+		hub.addBranch("a", []string{"former", "office"}, fmt.Sprint("1-", index))
+	}
+	hub.put("a", "moved", "crew", "office")
+	header, space := hub.getPointer("a"), hub.db.space
+	lost := [][]byte{space.AppendRecordKey(nil, header.LocalityKey, header.Sequence), space.AppendKey(nil, layout.KindPointer, "a")}
+	registerPrefix := append(space.AppendWidePrefix(nil, "a"), layout.PartVersionVector)
+	require.NoError(t, hub.db.engine.Scan(kv.NewPrefixRange(registerPrefix), func(key, _ []byte) error {
+		lost = append(lost, bytes.Clone(key))
+		return nil
+	}))
+	hub.rebuildWithout(lost...)
+	hub.requireCurrentChannels("a", "office")
+}
+
+// The channels of an unmoved document of release 0.4.0 are the union of its leaves', but a rebuild recovers only their intersection.
+func TestRecoveredCreationYieldsToAnIntactMigratedOne(t *testing.T) {
+	for _, hasLaterVersion := range []bool{false, true} {
+		for _, isDamagedFirst := range []bool{false, true} {
+			t.Run(fmt.Sprint("hasLaterVersion=", hasLaterVersion, "/isDamagedFirst=", isDamagedFirst), func(t *testing.T) {
+				source, intact, damaged := newFixture(t), newHub(t), newHub(t)
+				for index := range 20 {
+					source.addBranch("a", []string{[]string{"crew", "office"}[index%2]}, fmt.Sprint("1-", index))
+				}
+				require.NoError(t, pushAlteredState(t, source, intact.Handle, buildLegacyAlteration(nil)))
+				intact.requireCurrentChannels("a", "crew", "office")
+				copyWideDocument(t, intact, damaged, "a")
+				header, space := damaged.getPointer("a"), damaged.db.space
+				damaged.rebuildWithout(space.AppendRecordKey(nil, header.LocalityKey, header.Sequence), space.AppendKey(nil, layout.KindPointer, "a"))
+				damaged.requireCurrentChannels("a")
+				if hasLaterVersion {
+					require.NoError(t, pushAlteredState(t, source, damaged.Handle, buildLegacyAlteration(nil)))
+				}
+
+				pair := []*fixture{intact, damaged}
+				if isDamagedFirst {
+					slices.Reverse(pair)
+				}
+				for range 3 {
+					copyWideDocument(t, pair[0], pair[1], "a")
+					intact.requireCurrentChannels("a", "crew", "office")
+					slices.Reverse(pair)
+				}
+				damaged.requireCurrentChannels("a", "crew", "office")
+				requireEqual(t, "digest", damaged.getPointer("a").Digest, intact.getPointer("a").Digest)
+			})
+		}
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/kv"
 	"github.com/portmere/coppice/internal/store/layout"
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -32,7 +33,7 @@ func TestRebuildKeepsTheReadableLeavesOfAWideDocument(t *testing.T) {
 	const id, leafCount = "order", 20
 	for _, lostPart := range []string{"body", "leaf", "edit", "version vector", "record", "record and pointer"} {
 		t.Run(lostPart, func(t *testing.T) {
-			hub, tablet := newFixture(t), newFixture(t)
+			hub, tablet := newHub(t), newFixture(t)
 			for index := range leafCount {
 				edit := newEdit(id, revtree.RevisionID{}, fmt.Sprint(index), "crew-1")
 				revision, err := revtree.ParseRevisionID(fmt.Sprintf("1-%032x", index))
@@ -45,22 +46,22 @@ func TestRebuildKeepsTheReadableLeavesOfAWideDocument(t *testing.T) {
 			unsent := tablet.put(id, "unsent", "crew-1")
 			expected, header, space := tablet.getLeaves(id), tablet.getPointer(id), tablet.db.space
 			buildPartKey := func(part byte, revision revtree.RevisionID) []byte {
-				return appendPartRevision(space.AppendWidePrefix(nil, id), part, revision)
+				return layout.AppendPartRevision(space.AppendWidePrefix(nil, id), part, revision)
 			}
 			recordKey, salvaged := space.AppendRecordKey(nil, header.LocalityKey, header.Sequence), slices.Clone(expected)
 			switch lostPart {
 			case "body":
-				tablet.rebuildWithout(buildPartKey(partBody, expected[5]))
+				tablet.rebuildWithout(buildPartKey(layout.PartBody, expected[5]))
 				salvaged = slices.Delete(salvaged, 5, 6)
 			case "leaf":
-				tablet.rebuildWithout(buildPartKey(partLeaf, expected[5]))
+				tablet.rebuildWithout(buildPartKey(layout.PartLeaf, expected[5]))
 				salvaged = slices.Delete(salvaged, 5, 6)
 			case "edit": // Its parent must survive on the hub.
-				tablet.rebuildWithout(buildPartKey(partBody, unsent))
+				tablet.rebuildWithout(buildPartKey(layout.PartBody, unsent))
 				salvaged, expected = salvaged[1:], synced
 			case "version vector":
 				writer := tablet.getVersionVector(id)[0].Writer
-				tablet.rebuildWithout(binary.BigEndian.AppendUint64(append(space.AppendWidePrefix(nil, id), partVersionVector), uint64(writer)))
+				tablet.rebuildWithout(binary.BigEndian.AppendUint64(append(space.AppendWidePrefix(nil, id), layout.PartVersionVector), uint64(writer)))
 			case "record":
 				tablet.rebuildWithout(recordKey)
 			default:
@@ -83,7 +84,7 @@ func TestRebuildOfAWideDocumentInventsNoDeleteConflict(t *testing.T) {
 	const id = "wide"
 	for _, scenario := range []string{"lost winner", "lost deletion", "overridden deletion"} {
 		t.Run(scenario, func(t *testing.T) {
-			hub, peer := newFixture(t), newFixture(t)
+			hub, peer := newHub(t), newFixture(t)
 			hub.addBranches(id, 18)
 			leaves := hub.getLeaves(id)
 			edit := newEdit(id, leaves[0], "resolved", "crew")
@@ -105,7 +106,7 @@ func TestRebuildOfAWideDocumentInventsNoDeleteConflict(t *testing.T) {
 			}
 			expected := hub.getLeaves(id)
 
-			peer.rebuildWithout(appendPartRevision(peer.db.space.AppendWidePrefix(nil, id), partBody, lost))
+			peer.rebuildWithout(layout.AppendPartRevision(peer.db.space.AppendWidePrefix(nil, id), layout.PartBody, lost))
 			if header := peer.getPointer(id); header.Exists() {
 				copyWideDocument(t, peer, hub, id)
 			}
@@ -116,4 +117,17 @@ func TestRebuildOfAWideDocumentInventsNoDeleteConflict(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRebuildOfADeletedWideDocumentWithoutItsHeadIsNoOtherCreation(t *testing.T) {
+	knownbug.ExpectFailure(t, 737, "another document was created with the same id")
+	hub, tablet := newHub(t), newFixture(t)
+	hub.addBranches("wide", 20)
+	copyWideDocument(t, hub, tablet, "wide")
+	for _, leaf := range tablet.getLeaves("wide") {
+		tablet.apply(Edit{ID: "wide", Parent: leaf, Deleted: true})
+	}
+	space, header := tablet.db.space, tablet.getPointer("wide")
+	tablet.rebuildWithout(space.AppendRecordKey(nil, header.LocalityKey, header.Sequence), space.AppendKey(nil, layout.KindPointer, "wide"))
+	require.NoError(t, pushWholeState(t, tablet.Handle, hub.db.WithAccess(Access{Name: "tablet", ReadAll: true, WriteAll: true}), "wide").Err)
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/layout"
 )
 
@@ -26,9 +27,11 @@ type recentChanges []atomic.Pointer[recentChange]
 
 // A recentChange is immutable once it is in a slot.
 type recentChange struct {
-	space  layout.Keyspace
-	entry  Entry
-	record layout.Record
+	space layout.Keyspace
+	entry Entry
+	// routingDigest is the part of entry.Digest that release 0.4.0 lacks.
+	routingDigest revtree.Digest
+	record        layout.Record
 	// successor, unless 0, is the sequence of the change that has replaced this one, and only entry.Sequence is set.
 	successor uint64
 }
@@ -88,7 +91,7 @@ func (t *transaction) prepareRecentChanges() {
 		if !c.isModified || !c.next.IsVisible() || c.next.Flags&layout.FlagWide != 0 || len(c.record) > maxRecentRecordBytes {
 			continue
 		}
-		recent := &recentChange{space: d.space, entry: Entry{ID: strings.Clone(c.id), Origin: c.origin}}
+		recent := &recentChange{space: d.space, entry: Entry{ID: strings.Clone(c.id), Origin: c.origin}, routingDigest: c.next.RoutingDigest}
 		var err error
 		if recent.record, err = layout.DecodeRecord(bytes.Clone(c.record)); err == nil && fillEntry(&recent.entry, &c.next, false) == nil {
 			c.recent = recent
@@ -145,9 +148,12 @@ func (f *Follower) TakePage(cursors []Cursor, limit int) (_ Page, isTaken bool) 
 		case found == nil || found.successor != 0 || !f.isInChannels(found.record.Channels):
 			return Page{}, false
 		default:
-			page.Entries = append(page.Entries, found.entry)
+			entry := found.entry
+			entry.Digest = f.handle.convertDigest(entry.Digest, found.routingDigest)
+			page.Entries = append(page.Entries, entry)
 		}
 	}
+	page.Entries = f.handle.omitOtherShards(page.Entries)
 	return page, f.handle.checkStaleEntries(page.Entries) == nil
 }
 

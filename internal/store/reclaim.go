@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/portmere/coppice/internal/integrity"
@@ -20,15 +21,19 @@ const (
 	compactionMarginBytes = 512 << 10
 	// smallCompactionTableCount is the usual output of one compaction of a small store. After one that did not fit, all live keys must.
 	smallCompactionTableCount = 8
+	// minReclaimedDropCount is the lowest number of drops that starts a compaction.
+	minReclaimedDropCount = 4096
 )
 
-// A spaceReclaimer frees, after a write was short of space, what costs more than a pass of the blobCollector:
+// A spaceReclaimer frees, after a write was short of space or most documents were dropped, what costs more than a pass of the blobCollector:
 // files that the blob index does not cover, idle staged content, and obsolete data in the tables.
 type spaceReclaimer struct {
 	database *Database
 	wake     chan struct{}
 	// compactedChangeCount is the result of countChanges before the last compaction.
 	compactedChangeCount uint64
+	// droppedCount counts the drops since the last compaction, or since the store was opened.
+	droppedCount atomic.Uint64
 }
 
 func (s *Store) requestReclamation() {
@@ -61,6 +66,18 @@ func (r *spaceReclaimer) runUntilClosed() {
 	}
 }
 
+func (r *spaceReclaimer) noteDrop(d *Database) {
+	if r.droppedCount.Add(1); r.hasDroppedMost(d) {
+		notify.Send(r.wake)
+	}
+}
+
+// hasDroppedMost limits the cost of the compactions to a constant for each drop.
+func (r *spaceReclaimer) hasDroppedMost(d *Database) bool {
+	counters := d.feed.durable.Load()
+	return r.droppedCount.Load() >= max(minReclaimedDropCount, counters.Live+counters.Deleted)
+}
+
 func (r *spaceReclaimer) countChanges() uint64 {
 	return r.database.feed.appliedSequence.Load() + r.database.staging.index.removalCount.Load()
 }
@@ -73,9 +90,10 @@ func (r *spaceReclaimer) reclaimSpace(ctx context.Context) error {
 		err = errors.Join(err, d.compactor.collectBlobs(ctx))
 	}
 	// Pebble compacts only after further writes, which a full disk refuses. A hub's tables are too large to rewrite unasked.
-	changeCount, needsSpace := r.countChanges(), e.isOutOfSpace() || d.staging.index.removalCount.Load() > removalCount
+	changeCount, needsSpace := r.countChanges(), e.isOutOfSpace() || d.staging.index.removalCount.Load() > removalCount || r.hasDroppedMost(d)
 	if needsSpace && changeCount != r.compactedChangeCount && e.store.options.Profile != ProfileServer && d.compactor.makeSpaceForCompaction() {
 		r.compactedChangeCount = changeCount
+		r.droppedCount.Store(0)
 		err = errors.Join(err, d.compactor.compactTables(ctx, true))
 	}
 	return err

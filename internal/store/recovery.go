@@ -1,6 +1,10 @@
 package store
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/portmere/coppice/internal/store/repair"
+)
 
 // NeedsRecovery reports whether the database is known to lack changes that it once had.
 func (st *settingsStore) NeedsRecovery() bool { return st.settings.Load().NeedsRecovery }
@@ -15,7 +19,7 @@ func (st *settingsStore) HasLostData() bool {
 func (st *settingsStore) MarkIncomplete() error {
 	return st.updateSettings(func(s *settings) error {
 		if !s.NeedsRecovery {
-			s.beginRecovery(new(damageScope), 0)
+			s.beginRecovery(new(repair.DamageScope), 0)
 		}
 		return nil
 	})
@@ -32,7 +36,7 @@ func (st *settingsStore) MarkRolledBack(sequence uint64) error {
 	})
 }
 
-func (s *settings) beginRecovery(scope *damageScope, sequence uint64) {
+func (s *settings) beginRecovery(scope *repair.DamageScope, sequence uint64) {
 	if !s.NeedsRecovery {
 		s.IncarnationID += s.getCurrentEpoch().ID // differs between copies of one disk
 	} else if s.RecoverySequence != nil {
@@ -74,7 +78,7 @@ func (d *Database) MarkRecovered() error {
 // than one that the database has had. It is false unless NeedsRecovery.
 func (st *settingsStore) MayBeDamaged(id string) bool {
 	stored := st.settings.Load()
-	return stored.NeedsRecovery && stored.DamageScope.contains(id)
+	return stored.NeedsRecovery && stored.DamageScope.Contains(id)
 }
 
 // RecoverySequence returns the last sequence before the latest loss, while NeedsRecovery. A document

@@ -19,9 +19,11 @@ type refetchSet struct {
 	ids   map[string]refetchRequest
 	// lost starts with every pending id, because a marker does not tell its cause.
 	lost        lostAttachmentSet
-	unconfirmed unconfirmedQueue
-	repeated    repeatedRemovals
-	queries     removalQuerySet
+	unconfirmed unconfirmedQueues
+	// retained holds the documents that await a backup of the only hub. Its epoch is always 0.
+	retained unconfirmedQueue
+	repeated repeatedRemovals
+	queries  removalQuerySet
 }
 
 func (s *refetchSet) find(id string) refetchRequest {
@@ -33,11 +35,15 @@ func (s *refetchSet) find(id string) refetchRequest {
 // contains reports whether id has a pending marker.
 func (s *refetchSet) contains(id string) bool { return s.find(id).isPending }
 
+func (s *refetchSet) isDue(id string, marker *refetchRequest, epoch uint64) bool {
+	return (marker.isPending || marker.retainedAt != 0 && !s.retained.contains(id, 0)) && !s.unconfirmed.findQueue(id).contains(id, epoch)
+}
+
 func (s *refetchSet) hasDueMarker(epoch uint64) bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	for id, marker := range s.ids {
-		if marker.isDue() && !s.unconfirmed.contains(id, epoch) {
+		if s.isDue(id, &marker, epoch) {
 			return true
 		}
 	}
@@ -57,6 +63,8 @@ func (d *Database) loadRefetches() error {
 		d.refetches.ids[id] = marker
 		if marker.isPending {
 			d.refetches.lost.addCandidate(id)
+		} else if marker.retainedAt != 0 {
+			d.refetches.retained.add(id, 0)
 		}
 		return nil
 	})
@@ -80,7 +88,7 @@ func (d *Database) setRefetch(batch kv.Batch, id string, marker refetchRequest) 
 
 // markPending makes the marker of id pending, outside a transaction.
 func (d *Database) markPending(id string) error {
-	d.refetches.unconfirmed.remove(id)
+	d.refetches.unconfirmed.findQueue(id).remove(id)
 	return d.commitKeys(func(batch kv.Batch) {
 		marker := d.refetches.find(id)
 		marker.isPending = true
@@ -91,22 +99,23 @@ func (d *Database) markPending(id string) error {
 // ListDueRefetches returns up to limit ids above afterID, in order, that the sync layer must request
 // from the upstream with epoch: documents outside the subscription, pending removals and corrupt
 // documents. It omits the unconfirmedQueue. A limit of zero is unlimited. The last page also has the ids of QueryRemovals, once.
-func (d *Database) ListDueRefetches(epoch uint64, afterID string, limit int) ([]string, error) {
+func (h *Handle) ListDueRefetches(epoch uint64, afterID string, limit int) ([]string, error) {
+	d := h.database
 	if !d.refetches.hasDueMarker(epoch) {
-		return d.refetches.queries.extendWithDue(nil, limit), d.closed.Err()
+		return d.refetches.queries.extendWithDue(h.shard, nil, limit), d.closed.Err()
 	}
 	bounds := kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindRefetch))
 	bounds.Lower = kv.ComputeSuccessor(d.space.AppendKey(nil, layout.KindRefetch, afterID))
 	var ids []string
 	err := d.scanPaged(bounds, func(key, value []byte) error {
-		if id, marker := string(key[layout.KeyPrefixLength:]), decodeRefetchRequest(value); marker.isDue() && !d.refetches.unconfirmed.contains(id, epoch) {
+		if id, marker := string(key[layout.KeyPrefixLength:]), decodeRefetchRequest(value); h.shard.Contains(id) && d.refetches.isDue(id, &marker, epoch) {
 			if ids = append(ids, id); len(ids) == limit {
 				return kv.ErrStopIteration
 			}
 		}
 		return nil
 	})
-	return d.refetches.queries.extendWithDue(ids, limit), err
+	return d.refetches.queries.extendWithDue(h.shard, ids, limit), err
 }
 
 // reportCorruptDocument logs err and marks id, so that the sync layer fetches it from a peer.
@@ -166,7 +175,7 @@ func (d *Database) SetSubscription(channels []string) error {
 func (d *Database) markForSubscription(subscription layout.ChannelSet, isWidened bool) error {
 	return d.scanPaged(kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindPointer)), func(key, value []byte) error {
 		h, err := layout.DecodePointer(value)
-		if err != nil || !h.IsVisible() && !isWidened || h.IsVisible() && subscription.MeetsCurrentChannels(h.Channels) {
+		if err != nil || IsPendingRecordID(string(key[layout.KeyPrefixLength:])) || !h.IsVisible() && !isWidened || h.IsVisible() && subscription.MeetsCurrentChannels(h.Channels) {
 			return err
 		}
 		return d.markPending(string(key[layout.KeyPrefixLength:]))

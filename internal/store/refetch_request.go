@@ -32,8 +32,6 @@ func (m *refetchRequest) exists() bool {
 	return m.isPending || m.retainedAt != 0 || len(m.discarded) > 0
 }
 
-func (m *refetchRequest) isDue() bool { return m.isPending || hasRetentionExpired(m.retainedAt) }
-
 // Flags of an encoded marker. Format 1 stored only the version vector, which decodes as a pending marker.
 const (
 	markerNotPending = 1 << iota
@@ -121,13 +119,13 @@ func (c *change) markForRefetch(announced revtree.VersionVector) {
 
 // affectsMarker lets most commits skip computeMarker. It requires c.next.
 func (c *change) affectsMarker(subscription layout.ChannelSet) bool {
-	return c.refetch.action != refetchKeep || c.isModified && c.next.IsOutside(subscription)
+	return c.refetch.action != refetchKeep || c.isModified && c.isOutside(subscription)
 }
 
 // computeMarker returns the marker that replaces m when c commits. It requires c.next.
 func (c *change) computeMarker(m refetchRequest, subscription layout.ChannelSet) refetchRequest {
 	update := &c.refetch
-	switch isOutside := c.next.IsOutside(subscription); {
+	switch isOutside := c.isOutside(subscription); {
 	case update.action == refetchRetain:
 		m.isPending, m.announced, m.retainedAt = false, update.announced, cmp.Or(m.retainedAt, time.Now().Unix())
 	case update.action == refetchDispute:
@@ -145,4 +143,8 @@ func (c *change) computeMarker(m refetchRequest, subscription layout.ChannelSet)
 		m.discarded = m.discarded.Union(update.discarded)
 	}
 	return m
+}
+
+func (c *change) isOutside(subscription layout.ChannelSet) bool {
+	return c.next.IsOutside(subscription) && !IsPendingRecordID(c.id)
 }

@@ -1,27 +1,26 @@
 package store
 
 import (
-	"time"
+	"slices"
 
-	"github.com/portmere/coppice/internal/residency"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/layout"
 )
 
-// OwnEditRetention is how long a node keeps a removed document with edits that it uploaded, if only
-// one hub holds them. It is the age of the oldest backup whose restore loses none of those edits.
-// A full disk does not shorten it: a refused write is reported, and a lost edit is not.
-const OwnEditRetention = 30 * 24 * time.Hour
-
-// hasRetentionExpired takes a refetchRequest.retainedAt, which is 0 before the retention has begun.
-func hasRetentionExpired(retainedAt int64) bool {
-	return retainedAt != 0 && time.Since(time.Unix(retainedAt, 0)) >= OwnEditRetention
-}
-
-// applyRemoval follows residency.Location.ApplyRemoval. origin is the sender's epoch.
+// applyRemoval hides c if removal is complete and covers it, and drops c if that is also confirmed. origin is the sender's epoch.
 func (t *transaction) applyRemoval(c *change, removal *Removal, origin uint64, result *MergeResult) error {
+	defer func() {
+		if result.Changed {
+			t.database.refetches.repeated.remove(c.id)
+		}
+	}()
 	if removal.IsDiscarded {
 		return t.applyDiscard(c, removal, result)
+	}
+	if removal.IsDisplaced {
+		if t.repeatUpload(c, result); len(removal.VersionVector) == 0 {
+			return nil
+		}
 	}
 	switch isSalvaged, err := t.salvageLeaves(c, removal.VersionVector); {
 	case err != nil:
@@ -43,67 +42,65 @@ func (t *transaction) applyRemoval(c *change, removal *Removal, origin uint64, r
 		}
 		return ErrDiscardedUpstream
 	}
-	covers, isComplete := removal.VersionVector.Dominates(c.listRequiredEntries()), removal.IsComplete || removal.Confirmed
-	if covers && isComplete && removal.RequestsFingerprints {
-		if isOffered, err := t.offerFingerprints(c, removal); isOffered || err != nil {
-			result.Changed = isOffered
-			return err
-		}
-	}
-	location := c.getLocation().ApplyRemoval(residency.Removal{
-		CoversState: covers, IsComplete: isComplete, IsDurable: removal.Confirmed && !t.mustRetain(c, removal),
-	})
-	if location == residency.Absent {
-		result.Changed, result.Dropped = true, true
+	// Reserved entries are derived from the routing state, and a server does not merge them from a push that it covers.
+	covers, isComplete := removal.VersionVector.Dominates(c.state.ListWriterEntries()) && !t.mustUploadFirst(c, removal), removal.IsComplete || removal.Confirmed
+	if covers && removal.Confirmed && !c.mustRetain(removal) {
+		result.Changed, result.Dropped, result.HasDroppedUpload = true, true, !c.isPulledOnly()
 		t.storeRemoval(c, removal, origin)
 		if len(removal.Channels) == 0 {
 			// The upstream may have echoed only this state, and a client may still hold one that this node forwarded earlier.
-			c.evictedVersion = c.evictedVersion.Union(t.database.refetches.find(c.id).dropped)
+			marker := t.database.refetches.find(c.id)
+			if c.evictedVersion = c.evictedVersion.Union(marker.dropped); marker.isPending && !c.evictedVersion.Dominates(marker.announced) {
+				c.refetch.action = refetchKeep
+			}
 		}
 		return nil
 	}
+	if marker := t.database.refetches.find(c.id); !covers && marker.retainedAt != 0 && !marker.isPending && !c.isModified &&
+		removal.Confirmed && removal.VersionVector.Dominates(marker.announced) {
+		// Only the sequence that the retention has issued is unacknowledged. A pending marker would issue another, without end.
+		return nil
+	}
+	if !covers && t.isOtherCreationAnnounced(c, removal) {
+		t.repeatUpload(c, result)
+	}
 	c.markForRefetch(removal.VersionVector)
-	result.Changed = c.setHidden(location == residency.Hidden, origin)
+	result.Changed = c.setHidden(c.isHidden || covers && isComplete, origin) || result.Changed
 	if covers && removal.Confirmed {
+		// A client whose edit this node has only forwarded needs the removal again, perhaps in a channel that the state never had.
+		// So does one whose edit has taken another route. A backup that covers the former sequence may lack that edit.
+		marker := t.database.refetches.find(c.id)
+		if (marker.isPending || !marker.announced.Dominates(removal.VersionVector)) && !c.state.VersionVector().Dominates(removal.VersionVector) {
+			c.isModified, c.origin, c.removedHistory, result.Changed = true, origin, sortChannels(removal.Channels), true
+		}
 		c.refetch.action, c.refetch.announced = refetchRetain, removal.VersionVector
-		t.database.ReleaseUnconfirmedRemovals()
+		t.database.refetches.retained.add(c.id, 0)
+		if t.database.refetches.find(c.id).retainedAt == 0 {
+			t.database.refetches.unconfirmed.findQueue(c.id).releaseAll()
+		}
 	} else if covers && isComplete {
-		t.database.refetches.unconfirmed.add(c.id, origin)
+		t.database.refetches.unconfirmed.findQueue(c.id).add(c.id, origin)
 	}
 	return nil
 }
 
-// listRequiredEntries returns what an upstream must have seen before it can take c away. A pulled-only state has
-// no reserved entry but its upstreams' and those that it has derived from them, which it may have no grant to upload.
-func (c *change) listRequiredEntries() revtree.VersionVector {
-	if c.isPulledOnly() {
-		return c.state.ListWriterEntries()
-	}
-	return c.state.VersionVector()
-}
-
-func (c *change) getLocation() residency.Location {
-	switch {
-	case c.state.LeafCount() == 0:
-		return residency.Absent
-	case c.isHidden:
-		return residency.Hidden
-	default:
-		return residency.Visible
-	}
-}
-
 // updateStub records removal in an eviction marker or a corrupt record, for this node's clients. A document that
-// the node has never held leaves no record, except after QueryRemovals.
+// the node has never held leaves no record, except after QueryRemovals or requestRemoval.
 func (t *transaction) updateStub(c *change, removal *Removal, origin uint64) (isChanged bool) {
-	switch {
+	announced := t.database.refetches.find(c.id).announced
+	switch isForwarded := len(announced) > 0; {
 	case len(removal.VersionVector) == 0:
-	case !c.previous.Exists() && removal.Confirmed && len(removal.Channels) > 0 && t.database.refetches.queries.hasQuery(c.id):
+	case !c.previous.Exists() && isForwarded && !removal.Confirmed:
+	case !c.previous.Exists() && removal.Confirmed && (isForwarded || len(removal.Channels) > 0 && t.database.refetches.queries.hasQuery(c.id)):
 		t.storeRemoval(c, removal, origin)
-		c.removedHistory = sortChannels(removal.Channels)
 		return true
-	case !c.previous.Exists(), c.loadError == nil && c.evictedVersion.Dominates(removal.VersionVector):
+	case !c.previous.Exists():
 		c.refetch.action = refetchClear
+	case c.loadError == nil && c.evictedVersion.Dominates(removal.VersionVector):
+		// An old removal does not answer for an edit that this node has forwarded since.
+		if c.evictedVersion.Dominates(announced) {
+			c.refetch.action = refetchClear
+		}
 	case removal.Confirmed:
 		t.storeRemoval(c, removal, origin)
 		return true
@@ -118,7 +115,7 @@ func (t *transaction) storeRemoval(c *change, removal *Removal, origin uint64) {
 	c.isEvictedVersionReplicated = !removal.IsSingleCopy && (c.isEvictedVersionReplicated || removal.VersionVector.Dominates(c.evictedVersion))
 	c.evictedVersion, c.refetch.action = c.evictedVersion.Union(removal.VersionVector), refetchClear
 	t.replaceWithEvictionMarker(c)
-	c.origin = origin
+	c.origin, c.removedHistory = origin, sortChannels(removal.Channels)
 }
 
 // replaceWithEvictionMarker deletes the state of c, if it has one.
@@ -126,15 +123,16 @@ func (t *transaction) replaceWithEvictionMarker(c *change) {
 	if c.state.LeafCount() > 0 {
 		t.database.writers.retireWriter(c.id, c.state.VersionVector())
 		c.state, c.isReplaced = new(revtree.State), true
+		t.database.collector.reclaimer.noteDrop(t.database)
 	}
-	t.database.refetches.unconfirmed.remove(c.id)
+	t.database.refetches.unconfirmed.findQueue(c.id).remove(c.id)
+	t.database.refetches.retained.remove(c.id)
 	c.isModified, c.isHidden, c.origin = true, false, 0
 }
 
-// mustRetain reports whether a restore of the only hub could still need the state of c.
-func (t *transaction) mustRetain(c *change, removal *Removal) bool {
-	return removal.IsSingleCopy && !c.isPulledOnly() && !hasRetentionExpired(t.database.refetches.find(c.id).retainedAt)
-}
+// mustRetain reports whether a restore of the only hub could still need the state of c. Neither time nor a full disk
+// ends that: a refused write is reported, and a lost edit is not.
+func (c *change) mustRetain(removal *Removal) bool { return removal.IsSingleCopy && !c.isPulledOnly() }
 
 // isPulledOnly reports whether every edit in the state of c came from an upstream.
 func (c *change) isPulledOnly() bool {
@@ -142,13 +140,16 @@ func (c *change) isPulledOnly() bool {
 }
 
 // computeRemovalFlags returns the flags of the next header that concern dropping.
-func (c *change) computeRemovalFlags(subscription layout.ChannelSet) (flags uint64) {
+func (c *change) computeRemovalFlags(tracksPulledOnly bool) (flags uint64) {
 	isHeld := c.state.LeafCount() > 0
-	if isHeld && c.isHidden {
+	if isHeld && (c.isHidden || IsPendingRecordID(c.id)) {
 		flags |= layout.FlagHidden
 	}
-	if isHeld && subscription != nil && c.isPulledOnly() {
+	if isHeld && tracksPulledOnly && c.isPulledOnly() {
 		flags |= layout.FlagPulledOnly
+	}
+	if isHeld && len(c.state.Routing().Requests) > 0 && !IsPendingRecordID(c.id) {
+		flags |= layout.FlagUnanswered
 	}
 	if !isHeld && c.isEvictedVersionReplicated {
 		flags |= layout.FlagReplicated
@@ -169,4 +170,16 @@ func (d *Database) relayConfirmation(id string, pointer *layout.Header, removal 
 // isRemovedBySingleCopy reports whether id is dropped or retained without a second hub's confirmation.
 func (d *Database) isRemovedBySingleCopy(id string, pointer *layout.Header) bool {
 	return pointer.IsEvicted() && pointer.Flags&layout.FlagReplicated == 0 || pointer.IsHidden() && d.refetches.find(id).retainedAt != 0
+}
+
+// OmitDownloadsOutside removes from entries, in place, the visible states without an edit of this node
+// that are in none of channels, and for which isOmittable returns true.
+func (d *Database) OmitDownloadsOutside(entries []Entry, channels []string, isOmittable func(Entry) bool) ([]Entry, error) {
+	set, isOutside := layout.NewChannelSet(channels, false), map[string]bool{}
+	err := d.readHeaders(len(entries), func(index int) string { return entries[index].ID }, func(_ *reader, index int, pointer *layout.Header) error {
+		isOutside[entries[index].ID] = pointer.Sequence == entries[index].Sequence && pointer.IsVisible() &&
+			pointer.Flags&layout.FlagPulledOnly != 0 && !set.MeetsCurrentChannels(pointer.Channels)
+		return nil
+	})
+	return slices.DeleteFunc(entries, func(entry Entry) bool { return isOutside[entry.ID] && isOmittable(entry) }), err
 }

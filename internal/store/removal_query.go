@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/portmere/coppice/internal/shard"
 	"github.com/portmere/coppice/internal/store/layout"
 )
 
@@ -48,11 +49,11 @@ func (s *removalQuerySet) addQuery(id string) {
 }
 
 // extendWithDue adds the due ids to a page of ListDueRefetches, as far as it is below limit.
-func (s *removalQuerySet) extendWithDue(ids []string, limit int) []string {
+func (s *removalQuerySet) extendWithDue(selected shard.Shard, ids []string, limit int) []string {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, id := range slices.Sorted(maps.Keys(s.isDueByID)) {
-		if s.isDueByID[id] && (limit == 0 || len(ids) < limit) {
+		if s.isDueByID[id] && selected.Contains(id) && (limit == 0 || len(ids) < limit) {
 			ids, s.isDueByID[id] = append(ids, id), false
 		}
 	}

@@ -18,7 +18,7 @@ func hideDocument(t *testing.T, hub, target *fixture) {
 }
 
 func TestHiddenDocumentReadsAsRemovedAndKeepsItsState(t *testing.T) {
-	hub, tablet := newFixture(t), newFixture(t)
+	hub, tablet := newHub(t), newFixture(t)
 	require.NoError(t, tablet.db.SetSubscription([]string{"crew"}))
 	edit := newEdit("a", noParent, "1", "other")
 	edit.Attachments = []revtree.Attachment{tablet.putBlob("photo", "pixels")}
@@ -60,45 +60,8 @@ func TestHiddenDocumentReadsAsRemovedAndKeepsItsState(t *testing.T) {
 	requireEqual(t, "leaf count", len(tablet.getLeaves("a")), 3)
 }
 
-func TestStalePushDoesNotMakeARemovedDocumentVisible(t *testing.T) {
-	for _, isDropped := range []bool{false, true} {
-		hub := newFixture(t)
-		hub.put("a", "1", "crew")
-		depot := newSubscriber(t, hub, "crew")
-		hub.put("a", "2", "crew")
-		tablet := newSubscriber(t, hub, "crew")
-		hub.put("a", "3", "other")
-		if isDropped {
-			sendRemoval(t, hub.Handle, depot, true)
-		} else {
-			hideDocument(t, hub, depot)
-		}
-		copyDocument(t, tablet.Handle, depot.Handle, "a", false)
-		requireEqual(t, "leaves after a stale push", depot.getLeaves("a"), nil)
-		edited := tablet.put("a", "offline", "crew")
-		copyDocument(t, tablet.Handle, depot.Handle, "a", false)
-		requireEqual(t, "leaves after an edit", depot.getLeaves("a"), nil)
-		copyDocument(t, depot.WithHidden(), hub.Handle, "a", false)
-		requireEqual(t, "the hub has the edit", slices.Contains(hub.getLeaves("a"), edited), true)
-	}
-}
-
-func TestEditWithALowerAssignmentDoesNotMakeARemovedDocumentVisible(t *testing.T) {
-	hub := newFixture(t)
-	hub.put("a", "1", "other")
-	hub.put("a", "2", "crew")
-	depot, tablet := newSubscriber(t, hub, "crew"), newSubscriber(t, hub, "crew")
-	hub.put("a", "3", "other")
-	sendRemoval(t, hub.Handle, depot, true)
-	edited := tablet.put("a", "offline", "crew")
-	copyDocument(t, tablet.Handle, depot.Handle, "a", false)
-	requireEqual(t, "visible leaves", depot.getLeaves("a"), nil)
-	copyDocument(t, depot.WithHidden(), hub.Handle, "a", false)
-	requireEqual(t, "the hub has the edit", slices.Contains(hub.getLeaves("a"), edited), true)
-}
-
 func TestRetainedDocumentRelaysTheWholeConfirmedRemoval(t *testing.T) {
-	hub := newFixture(t)
+	hub := newHub(t)
 	hub.put("a", "1", "crew")
 	depot, tablet := newSubscriber(t, hub, "crew"), newSubscriber(t, hub, "crew")
 	hub.put("a", "2", "other")
@@ -112,7 +75,7 @@ func TestRetainedDocumentRelaysTheWholeConfirmedRemoval(t *testing.T) {
 }
 
 func TestRemovalOfADocumentThatWasNeverHeldLeavesNoRecord(t *testing.T) {
-	hub, tablet := newFixture(t), newFixture(t)
+	hub, tablet := newHub(t), newFixture(t)
 	require.NoError(t, tablet.db.SetSubscription([]string{"crew"}))
 	hub.put("a", "1", "crew")
 	hub.put("a", "2", "other")
@@ -124,7 +87,7 @@ func TestRemovalOfADocumentThatWasNeverHeldLeavesNoRecord(t *testing.T) {
 }
 
 func TestDropReplacesOnlyTheWriterOfItsDocument(t *testing.T) {
-	hub, tablet := newFixture(t), newFixture(t)
+	hub, tablet := newHub(t), newFixture(t)
 	require.NoError(t, tablet.db.SetSubscription([]string{"crew"}))
 	for index := range 3 {
 		tablet.put("hot", fmt.Sprint(index), "crew")
@@ -138,7 +101,7 @@ func TestDropReplacesOnlyTheWriterOfItsDocument(t *testing.T) {
 }
 
 func TestRoundOfRefetchesRequestsOneUnconfirmedRemoval(t *testing.T) {
-	hub, tablet := newFixture(t), newFixture(t)
+	hub, tablet := newHub(t), newFixture(t)
 	require.NoError(t, tablet.db.SetSubscription([]string{"crew"}))
 	hide := func(id string) {
 		mergeIncoming(t, tablet.Handle, Incoming{ID: id, Removal: &Removal{VersionVector: hub.getVersionVector(id), IsComplete: true}}, true)
@@ -150,14 +113,14 @@ func TestRoundOfRefetchesRequestsOneUnconfirmedRemoval(t *testing.T) {
 	}
 	for _, id := range []string{"b", "a", "c", "b"} {
 		tablet.requireRefetches()
-		tablet.db.ProbeUnconfirmedRemoval()
+		tablet.db.WithAccess(FullAccess).ProbeUnconfirmedRemoval()
 		tablet.requireRefetches(id)
 		hide(id)
 	}
-	ids, err := tablet.db.ListDueRefetches(8, "", 0)
+	ids, err := tablet.db.WithAccess(FullAccess).ListDueRefetches(8, "", 0)
 	require.NoError(t, err)
 	requireEqual(t, "rechecks with another upstream", ids, []string{"a", "b", "c"})
-	requireEqual(t, "ReleaseUnconfirmedRemovals", tablet.db.ReleaseUnconfirmedRemovals(), 3)
+	requireEqual(t, "ReleaseUnconfirmedRemovals", tablet.db.WithAccess(FullAccess).ReleaseUnconfirmedRemovals(), 3)
 	tablet.requireRefetches("a", "b", "c")
 }
 
@@ -172,7 +135,7 @@ func TestRefetchRequestOfFormat1IsPending(t *testing.T) {
 }
 
 func TestInflatedCounterInARemovalDoesNotLoseALaterEdit(t *testing.T) {
-	hub, tablet := newFixture(t), newFixture(t)
+	hub, tablet := newHub(t), newFixture(t)
 	tablet.put("a", "1", "crew")
 	copyDocument(t, tablet.Handle, hub.Handle, "a", false)
 	depot := newSubscriber(t, hub, "crew")

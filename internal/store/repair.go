@@ -97,7 +97,7 @@ func (s *Store) repairFiles() error {
 		s.metrics.CorruptionCount.Add(uint64(len(inspection.Problems)))
 		err := kv.ClassifyError(inspection.Correct())
 		if needsInstallation = inspection.NeedsSalvage(); err == nil && needsInstallation {
-			err = s.buildReplacement(func(l *keyLoader) error { return rebuildEngine(l, inspection) })
+			err = s.buildReplacement(func(e *engine, loader *kv.Loader) error { return e.rebuildFrom(inspection, loader) })
 		}
 		switch {
 		case err != nil && inspection.HasProblemsOutsideTables():

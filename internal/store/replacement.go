@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"time"
 
 	"github.com/portmere/coppice/internal/integrity"
 	"github.com/portmere/coppice/internal/store/kv"
@@ -11,46 +10,22 @@ import (
 // replacementDirectoryName holds an engine that Restore or a repair is still building.
 const replacementDirectoryName = "documents.new"
 
-// A keyLoader fills a new engine with batches of bounded size.
-type keyLoader struct {
-	*engine
-	batch kv.Batch
-	// backupTime is that of the backup that is being restored. It is zero for formats 1 to 3.
-	backupTime time.Time
-}
-
-func (l *keyLoader) flushIfFull() error {
-	if l.batch.Len() < l.store.tuning.maxBatchBytes {
-		return nil
-	}
-	return l.flush()
-}
-
-func (l *keyLoader) flush() error {
-	defer func() {
-		l.batch.Close()
-		l.batch = l.NewBatch()
-	}()
-	_, err := l.Apply(kv.Commit{Batch: l.batch})
-	return err
-}
-
 // buildReplacement creates a durable engine in replacementDirectoryName, or leaves nothing there.
-func (s *Store) buildReplacement(fill func(*keyLoader) error) error {
+func (s *Store) buildReplacement(fill func(*engine, *kv.Loader) error) error {
 	path := s.joinPath(replacementDirectoryName)
 	if err := s.options.FS.RemoveAll(path); err != nil {
 		return kv.ClassifyError(err)
 	}
 	e, err := s.openEngine(replacementDirectoryName, nil)
 	if err == nil {
-		loader := &keyLoader{engine: e, batch: e.NewBatch()}
-		if err = fill(loader); err == nil {
-			err = loader.flush()
+		loader := e.NewLoader(s.tuning.maxBatchBytes)
+		if err = fill(e, loader); err == nil {
+			err = loader.Flush()
 		}
 		if err == nil {
 			err = e.checkFormat()
 		}
-		loader.batch.Close()
+		loader.Batch.Close()
 		err = errors.Join(err, e.Close(ErrClosed), e.Failure.Err())
 	}
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/portmere/coppice/internal/store/backup"
 	"github.com/portmere/coppice/test/objecttest"
 	"github.com/portmere/coppice/test/require"
 )
@@ -50,13 +51,13 @@ func TestUnfinishedRestoreDoesNotOpen(t *testing.T) {
 
 func TestBackupOmitsTheAttestationKey(t *testing.T) {
 	f := newFixture(t)
-	require.NoError(t, f.db.PutMetadata(MetadataEntry{AttestationKeyKey, []byte("private")}, MetadataEntry{LinkSettingsKey, []byte("hub")}))
+	require.NoError(t, f.db.PutMetadata(MetadataEntry{backup.AttestationKeyKey, []byte("private")}, MetadataEntry{LinkSettingsKey, []byte("hub")}))
 	var archive bytes.Buffer
 	require.NoError(t, f.store.Backup(t.Context(), &archive))
 	options := Options{Directory: fixtureDirectory, FS: vfs.NewMem(), Profile: ProfileTablet}
 	require.NoError(t, Restore(&archive, options))
 	restored := openFixture(t, options)
-	for key, expected := range map[string]string{AttestationKeyKey: "", LinkSettingsKey: "hub"} {
+	for key, expected := range map[string]string{backup.AttestationKeyKey: "", LinkSettingsKey: "hub"} {
 		value, err := restored.db.GetMetadata(key)
 		require.NoError(t, err)
 		requireEqual(t, key, string(value), expected)

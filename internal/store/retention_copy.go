@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/kv"
 	"github.com/portmere/coppice/internal/store/layout"
@@ -23,7 +24,7 @@ const retentionPageSize, retentionPageDuration = 1024, 10 * time.Second
 type Retention struct {
 	Key     []byte `json:"key"`
 	Seconds int64  `json:"time"`
-	// Length is that of the content, for a key of retainedPrefix.
+	// Length is that of the content, for a key of layout.RetainedPrefix.
 	Length int64 `json:"length,omitzero"`
 	// IsLost tells that the server lacks the content.
 	IsLost bool `json:"lost,omitzero"`
@@ -46,7 +47,7 @@ func (h *Handle) ListRetentions(afterKey []byte) (retentions []Retention, err er
 		if err := d.scanPaged(bounds, func(key, value []byte) error {
 			seconds, _ := binary.Uvarint(value)
 			retention := Retention{Key: slices.Clone(key[layout.KeyPrefixLength:]), Seconds: int64(seconds)}
-			if prefix == retainedPrefix {
+			if prefix == layout.RetainedPrefix {
 				sha := [32]byte(retention.Key[len(prefix):])
 				if err := d.blobs.ReinstateObject(sha); err != nil {
 					// The cause is not wrapped, because a 503 for this list tells a peer that the server is recovering.
@@ -90,9 +91,9 @@ func (d *Database) CopyRetention(ctx context.Context, retention Retention) error
 	}
 	prefix := retentionPrefixes[index]
 	suffix := string(retention.Key[len(prefix)+copy(sha[:], retention.Key[len(prefix):]):])
-	id, key := getRetentionID(prefix, suffix), d.buildAttachmentKey(prefix, sha, suffix)
+	id, key := getRetentionID(prefix, suffix), d.space.BuildAttachmentKey(prefix, sha, suffix)
 	defer d.blobs.Protect(sha)()
-	if _, isPresent := d.findBlobLength(sha); prefix == retainedPrefix && !isPresent {
+	if _, isPresent := d.findBlobLength(sha); prefix == layout.RetainedPrefix && !isPresent {
 		if err := d.engine.store.checkSpace(retention.Length, spaceForDownloadStart); err != nil {
 			return err
 		}
@@ -109,3 +110,6 @@ func (d *Database) CopyRetention(ctx context.Context, retention Retention) error
 	}
 	return d.commitKeys(func(batch kv.Batch) { batch.Set(key, binary.AppendUvarint(nil, uint64(retention.Seconds))) })
 }
+
+// OpenRetainedContent opens the attachment with sha, which ListRetentions has listed. Its document may be absent.
+func (d *Database) OpenRetainedContent(sha [32]byte) (*blob.Reader, error) { return d.openBlob(sha) }

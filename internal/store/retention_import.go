@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"io"
 	"time"
+
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 // DecodeContentKey returns the blob and the document of r, unless r has no content.
 func (r Retention) DecodeContentKey() (sha [32]byte, id string, hasContent bool) {
-	suffix, hasPrefix := bytes.CutPrefix(r.Key, []byte(retainedPrefix))
+	suffix, hasPrefix := bytes.CutPrefix(r.Key, []byte(layout.RetainedPrefix))
 	if !hasPrefix || len(suffix) <= len(sha) {
 		return sha, "", false
 	}

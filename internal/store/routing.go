@@ -1,201 +1,131 @@
 package store
 
 import (
-	"cmp"
+	"errors"
 	"fmt"
 	"slices"
+	"time"
 
-	"github.com/portmere/coppice/internal/residency"
 	"github.com/portmere/coppice/internal/revtree"
-	"github.com/portmere/coppice/internal/store/layout"
+	"github.com/portmere/coppice/internal/routing"
 )
 
-// This file derives the inputs of package residency from a Handle and a stored document.
+// This file derives the inputs of package routing from a Handle. Every change computes the next routing state
+// under the document's lock before it changes the tree: routing_merge.go for transfers, and routing_write.go for edits.
 
-// WithEarlierReleaseSender returns a Handle whose merges set residency.Link.IsEarlierRelease.
-func (h *Handle) WithEarlierReleaseSender() *Handle {
-	extended := *h
-	extended.hasEarlierReleaseSender = true
-	return &extended
+// RefusalError reports a change that routing.Admit has not admitted. The document is unchanged.
+type RefusalError struct{ Reason routing.Reason }
+
+func (e *RefusalError) Error() string { return fmt.Sprintf("%s: %s", ErrForbidden, e.Reason) }
+
+// Unwrap returns ErrForbidden.
+func (e *RefusalError) Unwrap() error { return ErrForbidden }
+
+// errDisplacesStored reports a transfer that replaces another creation of its id. See Incoming.displaces.
+var errDisplacesStored = fmt.Errorf("%w: %s", ErrForbidden, routing.ReasonOtherCreation)
+
+// errCovered ends a refused change that would add nothing to the stored document. It counts as a success.
+var errCovered = errors.New("the stored document covers the change")
+
+func (a Access) buildRoutingAccess() routing.Access {
+	return routing.Access{
+		Name: a.Name, ReadAll: a.ReadAll, WriteAll: a.WriteAll, Read: a.Read, Write: a.Write,
+		CanAssign: a.CanAssign || a.Tier != TierDevice && a.IsFull(),
+	}
 }
 
-// isReader reports whether h could read c before the transaction, or c had no state.
-func (h *Handle) isReader(c *change) bool {
-	return !c.previous.IsHeld() || h.read.MeetsCurrentChannels(c.previous.Channels)
+// isTablet reports whether d issues no assignments.
+func (d *Database) isTablet() bool { return d.engine.store.options.Profile == ProfileTablet }
+
+// isServed reports whether the subscription includes one of channels.
+func (d *Database) isServed(channels []string) bool {
+	subscription := *d.subscription.Load()
+	return subscription == nil || slices.ContainsFunc(channels, func(channel string) bool { return subscription.Contains([]byte(channel)) })
 }
 
-func (h *Handle) beginWrite(c *change, edit *Edit) residency.Write {
-	// A stock device has made a replicated edit, possibly offline.
-	isServer := h.database.engine.store.options.Profile != ProfileTablet && (edit.Path == nil || h.access.Tier != TierDevice)
-	author := residency.Author{IsReader: h.isReader(c), IsServer: isServer, IsHub: h.database.isHub()}
-	if len(edit.Path) > 0 {
-		return residency.BeginWrite(c.state, author, edit.Path[1:])
+// describeServer returns this node as the judge of a change of the loaded document c. The store does not know the grants of
+// a depot's credential. The subscription stands for its read grants, and the hub verifies what it has issued.
+func (d *Database) describeServer(c *change) routing.Server {
+	server := routing.Server{IsHub: !d.isDownstream(), Time: uint64(time.Now().UnixMilli())}
+	if !server.IsHub {
+		subscription := d.Subscription()
+		server.Access, server.Serves = routing.Access{ReadAll: subscription == nil, Read: subscription, WriteAll: true}, d.isServed
+		server.IsDocumentHidden = subscription != nil && c.isRemoved()
 	}
-	var ancestors []revtree.RevisionID
-	if parent, _ := c.resolveParent(edit.Parent); parent != nil { // applyEdit reports the error.
-		ancestors = []revtree.RevisionID{parent.ID}
-	}
-	return residency.BeginWrite(c.state, author, ancestors)
+	return server
 }
 
-// applyRoutedEdit is applyEdit with its effect on the current channel set. A write to a hidden document has
-// none, because its author has not seen the state. startSequence precedes the caller's whole batch.
-func (h *Handle) applyRoutedEdit(t *transaction, c *change, edit *Edit, startSequence uint64) (revtree.RevisionID, error) {
-	if err := h.checkImportedRouting(c, edit); err != nil {
-		return revtree.RevisionID{}, err
+// admitChange returns the Admission of push into the loaded document c, or a RefusalError.
+// A former Access counts if it admits a replicated change, or its move, and the present one does not.
+// transfer is nil unless push is its routing, whose migrated assignments are then reconciled under each Access.
+func (h *Handle) admitChange(server routing.Server, c *change, push routing.Push, transfer *revtree.Transfer) (routing.Admission, error) {
+	if server.IsHub {
+		server.LimitFactor = mergeLimitFactors[h.access.Tier]
 	}
-	if err := cmp.Or(t.checkForwardedEdit(c, edit), h.checkForwardedRevision(c, edit)); err != nil {
-		return revtree.RevisionID{}, err
+	push.IsFromDepot = h.access.Tier == TierDepot || h.replay.isFromDepot
+	requested := push.State.Channels()
+	if len(push.NewLeaves) > 0 {
+		requested = push.NewLeaves[0].Channels
 	}
-	write, wasHidden, previousDigest := h.beginWrite(c, edit), c.isHidden, c.state.Digest()
-	// The clients of a server must not read the hidden leaves, nor regain a dropped document from a stock device's stale copy.
-	staysRemoved := h.database.engine.store.options.Profile != ProfileTablet &&
-		(wasHidden || edit.Path != nil && c.state.LeafCount() == 0 && len(c.evictedVersion) > 0)
-	sharedGeneration := c.state.FindSharedGeneration(edit.Path)
-	isNewDeletion := edit.IsDeletedAtSource && !c.state.Contains(edit.Path[0])
-	revision, err := h.applyEdit(t, c, edit)
-	c.isHidden = c.isHidden || staysRemoved && c.state.LeafCount() > 0
-	if err != nil || c.state.Digest() == previousDigest {
-		return revision, err
+	push = h.reconcilePush(c, push, transfer, h.access)
+	admission := h.replay.admitPush(server, h.access, c.state.Routing(), push)
+	isOwnCreation := func(a routing.Admission) bool { return routing.HaveDistinctCreations(a.State, push.State) }
+	isAsRequested := func(a routing.Admission) bool {
+		return a.Reason == routing.ReasonNone && !isOwnCreation(a) && slices.Equal(a.State.Channels(), requested)
 	}
-	offer := h.database.offeredLeaves.findOffer(offerKey{h.access.Name, c.id}, edit)
-	if edit.Path != nil {
-		write.SetPrunedLookup(offer.selectPrunedLookup(edit, h.database.RevsLimit(), t.buildPrunedLookup(c)))
+	if push.Kind != routing.KindWrite && h.listFormerAccess != nil && !h.isTrusted() && !isAsRequested(admission) {
+		former, err := h.listFormerAccess()
+		if err != nil {
+			return routing.Admission{}, err
+		}
+		for _, access := range former {
+			access.Name = h.access.Name
+			other := h.replay.admitPush(server, access, c.state.Routing(), h.reconcilePush(c, push, transfer, access))
+			if other.Reason == routing.ReasonNone && h.combinesGrantsToRead(c, access, other.State.Channels()) {
+				continue
+			}
+			// The sender gets no removal in a channel that it requests and the history lacks. Adding it would combine the two
+			// grants, and give the present one lasting access. So such a push stays refused.
+			needsBothGrants := len(other.State.AddRequestedChannels(push.State, h.access.buildRoutingAccess()).History) > len(other.State.History)
+			if isAsRequested(other) || other.Reason == routing.ReasonNone && admission.Reason != routing.ReasonNone && !needsBothGrants {
+				admission = other
+			} else if isOwnCreation(admission) && other.Reason == routing.ReasonUnverifiedAssignment {
+				admission = other // The sender has pulled the document under this grant, so its creation is yet to arrive.
+			}
+		}
 	}
-	if edit.Path != nil && c.previous.IsHeld() && (!wasHidden || edit.Deleted) {
-		write.DetectDeleteConflict(c.state, revision, c.previous.Flags&layout.FlagDeleted != 0, c.previous.Sequence > startSequence)
+	switch admission.Reason {
+	case routing.ReasonNone:
+		if len(admission.State.History) == len(c.state.Routing().History) && !admission.DisplacesStored {
+			return admission, nil
+		}
+		return admission, validateChannels(admission.State.History)
+	case routing.ReasonLimitExceeded:
+		return routing.Admission{}, fmt.Errorf("%w: %s", ErrLimitExceeded, admission.Reason)
+	default:
+		if err := h.CheckUploadGrant(); err != nil {
+			return routing.Admission{}, err
+		}
+		return routing.Admission{}, h.buildRefusal(admission.Reason, c, requested)
 	}
-	if isNewDeletion {
-		write.DetectUnlinkedDeletion(c.state)
-	}
-	if wasHidden {
-		write.FinishHidden(c.state, revision)
-		return revision, nil
-	}
-	write.Finish(c.state, revision)
-	if offer != nil {
-		offer.push.FinishWrite(&write, c.state, revision, offer.revisions)
-	}
-	if edit.Path != nil {
-		write.FinishRecordedResolution(c.state, revision)
-		write.RecordReplicatedCancellation(c.state, revision)
-		cmp.Or(h.current, h).recordReadOnlyChannels(c)
-	}
-	h.withholdUnconfirmedChannels(c, &write, nil)
-	if leaf := c.state.Leaf(revision); leaf != nil && edit.Path != nil && h.mayOmitFormerChannels(c, leaf) {
-		residency.RecordUnseenRevisions(c.state, leaf, sharedGeneration)
-		h.recordCreator(c, leaf)
-	}
-	c.isFromClient = c.isFromClient || edit.Path != nil
-	return revision, nil
 }
 
-// checkForwardedEdit refuses a new channel for a document that this node only forwards. Its upstream
-// would refuse the whole state, and with it the edits of the document's holders.
-func (t *transaction) checkForwardedEdit(c *change, edit *Edit) error {
-	if edit.Path != nil || c.previous.Flags&layout.FlagForwarded == 0 {
-		return nil
-	}
-	if added := revtree.SubtractChannels(edit.Channels, c.state.ChannelHistory()); len(added) > 0 {
-		return fmt.Errorf("%w: this node only forwards document %q, so it cannot add the channel %q", ErrForbidden, c.id, added[0])
-	}
-	return nil
-}
-
-// checkForwardedRevision is checkForwardedEdit for a replicated revision, which is then pending until the upstream answers a
-// HistoryQuery. It exempts the push of a visible document, which may be new to the upstream too.
-func (h *Handle) checkForwardedRevision(c *change, edit *Edit) error {
-	isChecked := h.appliesPendingRevision || edit.Path != nil && !h.trustsLeaves() && !c.previous.IsVisible()
-	if !isChecked || h.hasFetchedHistory || len(c.previous.Channels) == 0 || h.database.subscription.Load().MeetsHistory(c.previous.Channels) {
-		return nil
-	}
-	if added := revtree.SubtractChannels(edit.Channels, h.findAttestedHistory(c).channels.GetHistory()); len(added) > 0 {
-		return fmt.Errorf("%w: this node only forwards document %q, so it cannot add the channel %q", ErrForbidden, c.id, added[0])
-	}
-	return nil
-}
-
-// computeForwardedFlag requires c.next.
-func (c *change) computeForwardedFlag(subscription layout.ChannelSet) uint64 {
-	isForwarded := c.previous.Flags&layout.FlagForwarded != 0 || c.isFromClient && !c.previous.IsHeld()
-	if isForwarded && !c.next.IsEvicted() && !subscription.MeetsHistory(c.next.Channels) {
-		return layout.FlagForwarded
-	}
-	return 0
-}
-
-// isLocalCreation is layout.FlagLocalCreation for the working copy.
-func (c *change) isLocalCreation() bool {
-	return !c.isFromUpstream && (!c.previous.IsHeld() || c.previous.Flags&layout.FlagLocalCreation != 0)
-}
-
-// computeLocalCreationFlag requires c.next.
-func (c *change) computeLocalCreationFlag(subscription layout.ChannelSet) uint64 {
-	if subscription != nil && !c.next.IsEvicted() && c.isLocalCreation() {
-		return layout.FlagLocalCreation
-	}
-	return 0
-}
-
-// checkForwardedState refuses a client's document if this node holds another creation of its id, and would only forward one of the two.
-// The hub may refuse either creation, and would then refuse every state that has merged it.
-func (h *Handle) checkForwardedState(t *transaction, c *change, transfer *revtree.Transfer, batch *MergeBatch) error {
-	if batch.FromUpstream || c.state.LeafCount() == 0 || h.database.isHub() && !transfer.HasLiveLeaf() {
-		return nil
-	}
-	subscription := *h.database.subscription.Load()
-	isHeld := func(channel string) bool { return subscription.Contains([]byte(channel)) }
-	isRoaming := !h.read.MeetsHistory(c.previous.Channels) && subscription.MeetsHistory(c.previous.Channels) && !slices.ContainsFunc(transfer.ChannelHistory(), isHeld)
-	joinsForwarded := !h.trustsLeaves() && c.previous.Flags&layout.FlagForwarded != 0 &&
-		len(revtree.SubtractChannels(transfer.ChannelHistory(), c.state.ChannelHistory())) > 0
-	sharesRevision := func(path []revtree.RevisionID) bool { return t.findSharedGeneration(c, path) > 0 }
-	if (isRoaming || joinsForwarded) && !c.state.IsRelated(transfer) && !slices.ContainsFunc(transfer.ListPaths(), sharesRevision) {
-		return cmp.Or(c.pruned.readError, fmt.Errorf("%w: this node holds another document %q", ErrForbidden, c.id))
-	}
-	return nil
-}
-
-// beginMerge returns an error that wraps ErrForbidden if transfer cannot be routed yet.
-func (h *Handle) beginMerge(t *transaction, c *change, transfer *revtree.Transfer, batch *MergeBatch) (residency.Merge, error) {
-	if err := cmp.Or(h.checkForwardedState(t, c, transfer, batch), h.checkConfirmations(c, transfer)); err != nil {
-		return residency.Merge{}, err
-	}
-	sender := residency.SenderForeignDevice
-	switch {
-	case batch.FromUpstream && h.database.isDownstream():
-		sender = residency.SenderUpstream
-	case h.access.Tier == TierHub:
-		sender = residency.SenderHub
-	case h.isReader(c) || h.isReassignmentAttested(c, transfer, func(signer *Handle) bool { return signer.isReader(c) }):
-		sender = residency.SenderReader
-	case h.awaitsVerification(c.id) && residency.MayReroute(c.state, transfer):
-		return residency.Merge{}, fmt.Errorf("%w: the attestations of document %q are not verified yet", ErrForbidden, c.id)
-	case h.isDepot() || h.isReassignmentAttested(c, transfer, (*Handle).isDepot):
-		sender = residency.SenderForeignDepot
-	}
-	merge, err := residency.BeginMerge(c.state, transfer, residency.Link{
-		Sender: sender, IsOldDevice: batch.FromOldDevice, IsHub: !h.database.isDownstream(), IsSenderDepot: batch.FromDepot,
-		IsSenderHub: batch.FromHub, IsSenderTablet: batch.FromTablet, IsEarlierRelease: h.hasEarlierReleaseSender, IsLocalCreation: c.isLocalCreation(),
-		IsOldServer: batch.FromOldServer, WasPruned: t.buildPrunedLookup(c),
+// combinesGrantsToRead reports whether a move of c to channels would make it readable to h through a channel that former
+// may not write. The history excuses that for a holder, but the present grants of h can extend the history.
+func (h *Handle) combinesGrantsToRead(c *change, former Access, channels []string) bool {
+	return !former.WriteAll && !h.read.MeetsCurrentChannels(c.previous.Channels) && slices.ContainsFunc(channels, func(channel string) bool {
+		return h.read.Contains([]byte(channel)) && !slices.Contains(former.Write, channel)
 	})
-	if err != nil {
-		return residency.Merge{}, fmt.Errorf("%w: %w", ErrForbidden, err)
-	}
-	return merge, nil
 }
 
-func (h *Handle) isDepot() bool { return h.access.Tier == TierDepot }
-
-// isReassignmentAttested reports whether a signer that satisfies isAccepted has attested an assignment or a channel that c lacks.
-func (h *Handle) isReassignmentAttested(c *change, transfer *revtree.Transfer, isAccepted func(signer *Handle) bool) bool {
-	if h.findAttestations == nil {
-		return false
+// buildRefusal returns a RefusalError. If reason concerns a new channel among requested, the error names it.
+func (h *Handle) buildRefusal(reason routing.Reason, c *change, requested []string) error {
+	if !h.access.WriteAll && (reason == routing.ReasonCreationForbidden || reason == routing.ReasonChannelForbidden) {
+		for _, channel := range requested {
+			if !slices.Contains(h.access.Write, channel) && !slices.Contains(c.state.Routing().Channels(), channel) {
+				return fmt.Errorf("%w: no write grant for channel %q", &RefusalError{reason}, channel)
+			}
+		}
 	}
-	stored, received, hasNewAssignment := c.state.Assignment().Number, transfer.Assignment().Number, residency.HasNewAssignment(c.state, transfer)
-	return slices.ContainsFunc(h.findAttestations(c.id), func(a Attestation) bool {
-		// A tablet without the register attests no number. Its depot has recorded its move as the next one.
-		isNextMove := a.AssignmentNumber == 0 && stored > 0 && received == (stored|1)+1 && hasNewAssignment
-		isNew := isNextMove || a.AssignmentNumber > stored || a.AssignmentNumber == received && hasNewAssignment || len(revtree.SubtractChannels(a.History, c.state.ChannelHistory())) > 0
-		return isNew && isAccepted(h.database.WithAccess(a.Signer))
-	})
+	return &RefusalError{reason}
 }

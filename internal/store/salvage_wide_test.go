@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -22,14 +23,14 @@ func TestReplacementOfADamagedWideDocumentKeepsItsUnsentEdit(t *testing.T) {
 	for name, replace := range replacements {
 		for _, part := range []string{"body", "leaf", "record"} {
 			t.Run(name+"/"+part, func(t *testing.T) {
-				hub, tablet := newFixture(t), newFixture(t)
+				hub, tablet := newHub(t), newFixture(t)
 				hub.addBranches(id, 30)
 				require.NoError(t, tablet.db.SetSubscription([]string{"crew"}))
 				copyWideDocument(t, hub, tablet, id)
 				unsent := tablet.put(id, "unsent", "crew")
 				expected, header, prefix := tablet.getLeaves(id), tablet.getPointer(id), tablet.db.space.AppendWidePrefix(nil, id)
 				key := map[string][]byte{
-					"body": appendPartRevision(slices.Clip(prefix), partBody, expected[3]), "leaf": appendPartRevision(slices.Clip(prefix), partLeaf, expected[3]),
+					"body": layout.AppendPartRevision(slices.Clip(prefix), layout.PartBody, expected[3]), "leaf": layout.AppendPartRevision(slices.Clip(prefix), layout.PartLeaf, expected[3]),
 					"record": tablet.db.space.AppendRecordKey(nil, header.LocalityKey, header.Sequence),
 				}[part]
 				require.NoError(t, tablet.db.commitDurably(func(batch kv.Batch) { batch.Set(key, bytes.Repeat([]byte{1}, 40)) }))

@@ -16,21 +16,11 @@ import (
 // order, from one durable snapshot. It holds nothing between calls, and waits only for commits that
 // changed the scanned channels.
 func (h *Handle) Scan(options ScanOptions) (Page, error) {
-	s := feedScan{handle: h, space: h.database.space, options: options, channels: make(layout.ChannelSet, len(options.Cursors))}
-	cursors := make([]Cursor, 0, len(options.Cursors))
-	for _, cursor := range options.Cursors {
-		channels, err := h.expandChannel(cursor.Channel)
-		if err != nil {
-			return Page{}, err
-		}
-		for _, channel := range channels {
-			cursors = append(cursors, Cursor{Channel: channel, After: cursor.After})
-			s.channels[channel] = struct{}{}
-		}
+	cursors, channels, err := h.expandCursors(options.Cursors)
+	if err != nil {
+		return Page{}, err
 	}
-	if s.channels.Contains(nil) {
-		s.channels = nil
-	}
+	s := feedScan{handle: h, space: h.database.space, options: options, channels: channels}
 
 	d := h.database
 	if err := d.acquire(); err != nil {
@@ -70,6 +60,7 @@ func (h *Handle) Scan(options ScanOptions) (Page, error) {
 	} else if !options.Descending {
 		page.Through = highWatermark
 	}
+	page.Entries = h.omitOtherShards(page.Entries)
 	return page, nil
 }
 
@@ -152,6 +143,9 @@ func (s *feedScan) addCursor(iterator *kv.Iterator, cursor Cursor) error {
 		if err != nil {
 			return err
 		}
+		if !h.IsVisible() && s.handle.isRemoved(&h) && IsPendingRecordID(string(id)) {
+			return nil
+		}
 		if h.Flags&layout.FlagDeparted != 0 && s.channels.MeetsCurrentChannels(h.Channels) {
 			h.Flags &^= layout.FlagDeparted
 		}
@@ -170,6 +164,7 @@ func (s *feedScan) addCursor(iterator *kv.Iterator, cursor Cursor) error {
 			return err
 		}
 		entry := &found[len(found)-1]
+		entry.Digest = s.handle.convertDigest(h.Digest, h.RoutingDigest)
 		entry.Dropped, entry.IsRemovedBySingleCopy = s.handle.isRemoved(&h), s.handle.database.isRemovedBySingleCopy(entry.ID, &h)
 		if s.options.Limit > 0 && len(found)-startIndex > s.options.Limit {
 			return kv.ErrStopIteration

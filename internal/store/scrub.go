@@ -13,6 +13,7 @@ import (
 	"github.com/portmere/coppice/internal/integrity"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/queries"
 )
 
 // Check verifies a data directory that no process has open, and changes nothing in it. Damage is
@@ -120,7 +121,7 @@ func (s *Store) scrubDatabases() error {
 	report, err := s.checkInvariants((*Database).rereadDocument)
 	for _, name := range s.DatabaseNames() {
 		if d := g.databases[name]; err == nil && len(report.Problems) > 0 {
-			err = d.commitKeys(d.markIndexesObsolete)
+			err = d.commitKeys(func(batch kv.Batch) { queries.MarkObsolete(batch, d.space) })
 		}
 		if err == nil {
 			err = g.databases[name].scrubUnreferencedBlobs()
@@ -144,7 +145,7 @@ func (d *Database) scrubUnreferencedBlobs() error {
 		if isReferenced[sha] {
 			return nil
 		}
-		if _, err := d.blobs.VerifyOrRepair(sha); !isLostBlob(err) {
+		if _, err := d.blobs.VerifyOrRepair(sha); !blob.IsLost(err) {
 			return err
 		}
 		return nil

@@ -8,8 +8,10 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/portmere/coppice/internal/fieldmerge"
 	"github.com/portmere/coppice/internal/store/kv"
 	"github.com/portmere/coppice/internal/store/layout"
+	"github.com/portmere/coppice/internal/store/repair"
 )
 
 // settingsStore holds the durable settings of a database, among them its epochs and its state of recovery.
@@ -28,9 +30,11 @@ type settings struct {
 	NeedsPruning     bool   `json:"needs_pruning,omitzero"`
 	NeedsRecovery    bool   `json:"needs_recovery,omitzero"`
 	HasOnDemandNodes bool   `json:"has_on_demand_nodes,omitzero"`
+	// PeerNeedsWholeIDs is set by NotePeerNeedsWholeIDs.
+	PeerNeedsWholeIDs bool `json:"peer_needs_whole_ids,omitzero"`
 	// DamageScope and RecoverySequence describe the loss while NeedsRecovery is set. The next epoch assigns a nil RecoverySequence.
-	DamageScope      *damageScope `json:"damage_scope,omitzero"`
-	RecoverySequence *uint64      `json:"recovery_sequence,omitzero"`
+	DamageScope      *repair.DamageScope `json:"damage_scope,omitzero"`
+	RecoverySequence *uint64             `json:"recovery_sequence,omitzero"`
 	// Unrecovered outlasts NeedsRecovery. It is nil if it is empty.
 	Unrecovered *unrecoveredSet `json:"unrecovered,omitzero"`
 	// UpstreamUnrecovered is the value of SetUpstreamUnrecovered.
@@ -42,6 +46,11 @@ type settings struct {
 	IncarnationID uint64 `json:"incarnation_id,omitzero"`
 	// LocalDesign defines the query indexes that do not replicate; see index.Design.
 	LocalDesign jsontext.Value `json:"local_design,omitzero"`
+	// EncodedPolicy and policy, its parsed form, are nil until SetPolicy.
+	EncodedPolicy jsontext.Value `json:"policy,omitzero"`
+	policy        *fieldmerge.Policy
+	// UpstreamKeepsHistory is the value of SetUpstreamKeepsHistory.
+	UpstreamKeepsHistory bool `json:"upstream_keeps_history,omitzero"`
 }
 
 func (e *engine) loadSettings(space layout.Keyspace) (*settings, error) {
@@ -56,7 +65,11 @@ func (e *engine) loadSettings(space layout.Keyspace) (*settings, error) {
 func decodeSettings(value []byte) (*settings, error) {
 	stored := &settings{RevsLimit: DefaultRevsLimit}
 	if value != nil {
-		if err := json.Unmarshal(value, stored); err != nil {
+		err := json.Unmarshal(value, stored)
+		if err == nil && stored.EncodedPolicy != nil {
+			stored.policy, err = fieldmerge.ParsePolicy(stored.EncodedPolicy)
+		}
+		if err != nil {
 			return nil, fmt.Errorf("%w: database settings: %w", ErrCorruption, err)
 		}
 	}

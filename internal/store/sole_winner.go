@@ -32,10 +32,10 @@ func (r *reader) loadWinnerState(id string, h *layout.Header) *revtree.State {
 	}
 	var assembler revtree.Assembler
 	prefix := slices.Clip(d.space.AppendWidePrefix(nil, id))
-	winnerKey := appendPartRevision(prefix, partLeaf, winner)
+	winnerKey := layout.AppendPartRevision(prefix, layout.PartLeaf, winner)
 	// The first range has no other key if the winner is the highest leaf.
-	if r.readParts(&assembler, len(prefix), kv.Range{Lower: append(prefix, partLeaf), Upper: kv.ComputeSuccessor(winnerKey)}) != nil ||
-		r.readParts(&assembler, len(prefix), kv.NewPrefixRange(append(prefix, partVersionVector))) != nil {
+	if r.readParts(&assembler, len(prefix), kv.Range{Lower: append(prefix, layout.PartLeaf), Upper: kv.ComputeSuccessor(winnerKey)}) != nil ||
+		r.readParts(&assembler, len(prefix), kv.NewPrefixRange(append(prefix, layout.PartVersionVector))) != nil {
 		return nil
 	}
 	stored, err := r.readRecord(id, h)
@@ -43,15 +43,18 @@ func (r *reader) loadWinnerState(id string, h *layout.Header) *revtree.State {
 		return nil
 	}
 	state := assembler.BuildWinnerState(stored.Payload, h.Digest, int(h.LeafCount))
-	if state != nil {
-		d.cacheWideState(id, state)
+	if state == nil || !state.HasRouting() { // migrateRouting needs the tombstones.
+		return nil
 	}
+	d.cacheWideState(id, state)
 	return state
 }
 
 // loadForEdit is load, but omits the losing tombstones if edit is all that t does with c, and only replaces the winner's body.
+// A history record describes the tombstones, and so needs them or their cached hash.
 func (t *transaction) loadForEdit(c *change, edit *Edit) error {
-	if c.isRepeated || edit.Path != nil || edit.Deleted || len(edit.Attachments) > 0 || edit.Parent.IsExhausted() {
+	tombstoneHash := t.findTombstoneHash(c)
+	if t.keepsHistory && tombstoneHash == nil || c.isRepeated || edit.Path != nil || edit.Deleted || len(edit.Attachments) > 0 || edit.Parent.IsExhausted() {
 		return t.load(c)
 	}
 	state := t.reader.loadWinnerState(c.id, &c.previous)
@@ -62,5 +65,9 @@ func (t *transaction) loadForEdit(c *change, edit *Edit) error {
 		return t.load(c)
 	}
 	c.setLoadedState(state)
+	if t.keepsHistory {
+		c.history = newPendingHistory(state)
+		c.history.previousTombstoneHash = tombstoneHash
+	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/kv"
+	"github.com/portmere/coppice/internal/store/layout"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -96,7 +97,7 @@ func TestEditWithoutTombstonesDetectsLostCounter(t *testing.T) {
 	f.addAgedDocument("aged")
 	winner, writer := f.getLeaves("aged")[0], f.getVersionVector("aged")[0].Writer
 	require.NoError(t, f.db.commitDurably(func(batch kv.Batch) {
-		batch.Set(binary.BigEndian.AppendUint64(append(f.db.space.AppendWidePrefix(nil, "aged"), partVersionVector), uint64(writer)), []byte{1})
+		batch.Set(binary.BigEndian.AppendUint64(append(f.db.space.AppendWidePrefix(nil, "aged"), layout.PartVersionVector), uint64(writer)), []byte{1})
 	}))
 	f.db.evictWideState("aged")
 	_, err := writeEdit(f.Handle, newEdit("aged", winner, "edit", "crew"))

@@ -86,8 +86,8 @@ func (s *Store) freeAttachmentSpace(byteCount int64, level spaceLevel) (err erro
 		return errors.Join(failures...)
 	}
 	steps := []func(missingBytes int64) error{nil, evictFiles}
-	// byteCount may be a client's mere claim, which must not end every retention.
-	if byteCount <= blob.MaxLength {
+	// byteCount may be a client's mere claim, which must not end every retention. A hub refuses instead, because it has the last copy.
+	if byteCount <= blob.MaxLength && s.options.Profile != ProfileServer {
 		steps = append(steps, s.freeRetainedFiles)
 	}
 	for _, free := range steps {
@@ -185,6 +185,20 @@ func (k *keyspaceStore) checkDocumentWritable() error {
 func (e *engine) checkReserveWritable() error {
 	s, err := e.store, e.checkWritable()
 	if err == nil || e.ReadOnlyCause == nil && (s.hasFreeBytes(minFreeBytes) || s.ballast.release() && s.hasFreeBytes(minFreeBytes)) {
+		return nil
+	}
+	return err
+}
+
+// checkMetadataWritable is checkReserveWritable for a write that frees nothing. On a tablet or depot it leaves
+// commitBallastBytes of the ballast, so that no number of such writes prevents a commit that frees attachments.
+func (e *engine) checkMetadataWritable() error {
+	s := e.store
+	if s.options.Profile == ProfileServer {
+		return e.checkReserveWritable()
+	}
+	err := e.checkWritable()
+	if err == nil || e.ReadOnlyCause == nil && (s.hasFreeBytes(minFreeBytes) || s.ballast.shrink(commitBallastBytes) && s.hasFreeBytes(minFreeBytes)) {
 		return nil
 	}
 	return err

@@ -5,8 +5,8 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
-	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/portmere/coppice/internal/binread"
@@ -188,10 +188,10 @@ func (s *stagingStore) expireItems(ctx context.Context, lifetime time.Duration) 
 	if err := s.loadIndex(); err != nil {
 		return err
 	}
-	s.index.mutex.Lock()
-	namespaces := slices.Sorted(maps.Keys(s.index.owners))
-	s.index.mutex.Unlock()
-	for _, namespace := range namespaces {
+	for _, namespace := range s.index.listNamespaces() {
+		if strings.HasPrefix(namespace, legacyPendingPrefix) { // convertPendingRevisions deletes these.
+			continue
+		}
 		keys := s.index.selectItems(namespace, func(_ StagedKey, item stagedItem) bool {
 			return time.Since(item.writeTime).Abs() >= lifetime
 		})

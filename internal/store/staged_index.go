@@ -25,7 +25,6 @@ type stagedIndex struct {
 	// pinCounts counts the readers of each item, and pinnedBytes sums what each reader's credential has pinned.
 	pinCounts   map[pinnedItem]int
 	pinnedBytes map[string]int
-	pending     pendingIndex
 }
 
 type pinnedItem struct {
@@ -103,7 +102,6 @@ func (x *stagedIndex) growItem(namespace string, key StagedKey, length int, writ
 	owner.items[key], owner.byteCount = item, owner.byteCount+item.byteCount-previousBytes
 	owner.byID.add(key.ID, key)
 	owner.byGroup.add(key.Group, key)
-	x.pending.addItem(pinnedItem{namespace, key})
 	return item.byteCount - stagedItemOverhead, owner.byteCount
 }
 
@@ -115,7 +113,6 @@ func (x *stagedIndex) removeItem(namespace string, key StagedKey) {
 		owner.byteCount -= owner.items[key].byteCount
 		owner.byID.remove(key.ID, key)
 		owner.byGroup.remove(key.Group, key)
-		x.pending.removeItem(pinnedItem{namespace, key})
 		delete(owner.items, key)
 		if len(owner.items) == 0 {
 			delete(x.owners, namespace)
@@ -133,6 +130,12 @@ func (x *stagedIndex) isEmpty() bool {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	return len(x.owners) == 0
+}
+
+func (x *stagedIndex) listNamespaces() []string {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return slices.Sorted(maps.Keys(x.owners))
 }
 
 // selectItems passes the items of namespace that are not pinned to isSelected, oldest first.

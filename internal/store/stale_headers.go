@@ -3,13 +3,12 @@ package store
 import (
 	"bytes"
 
-	"github.com/portmere/coppice/internal/residency"
-	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/layout"
 )
 
 // Earlier releases derived other headers from the same states: 0.1.0 another winner among ambiguous ones, and up to
 // 0.2.0 the channels of all live leaves, and no delete conflict. 0.3.0 kept those headers until the next change.
+// None up to 0.4.0 listed a channel conflict.
 
 // staleHeaderKey is the migration.positionKey of the pass that rebuilds them.
 const staleHeaderKey = "stale-winner/"
@@ -24,12 +23,7 @@ func (d *Database) rebuildStaleHeader(id string, pointer *layout.Header) error {
 		if err := t.load(c); err != nil || c.state.LeafCount() == 0 {
 			return err
 		}
-		hasOldRouting := bytes.Equal(c.previous.Channels, layout.EncodeChannelList(c.getHistory(), c.state.LeafChannels()))
-		if hasOldRouting && !d.isDownstream() && residency.KeepOldRouting(c.state) {
-			t.noteOwnEdit(c, revtree.Result{Changed: true})
-			return nil
-		}
-		header := buildHeader(c.state, c.getHistory())
+		header := layout.BuildHeader(c.state, c.getHistory())
 		header.AddLocalFlags(c.previous.Flags)
 		const derivedFlags = layout.FlagConflicted | layout.FlagAmbiguousWinner
 		c.isModified = !bytes.Equal(header.Channels, c.previous.Channels) || (header.Flags^c.previous.Flags)&derivedFlags != 0

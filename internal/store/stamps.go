@@ -29,6 +29,9 @@ type narrowPayload struct {
 	// a delta from an upstream still applies. It is the sequence of the last such edit, or 0 for the
 	// record's own, and a reverse delta.
 	fork []byte
+	// windowDigest and minBase are set by splitRecord for a wide state; see delta.Document.
+	windowDigest revtree.Digest
+	minBase      uint64
 }
 
 var stampers = sync.Pool{New: func() any { return new(delta.Stamper) }}
@@ -45,7 +48,7 @@ func splitPayload(payload []byte) narrowPayload {
 func getEncodedState(payload []byte) []byte { return splitPayload(payload).state }
 
 func (p narrowPayload) getDocument(id string, sequence uint64) delta.Document {
-	return delta.Document{ID: id, Sequence: sequence, State: p.state, Stamps: p.stamps}
+	return delta.Document{ID: id, Sequence: sequence, State: p.state, Stamps: p.stamps, WindowDigest: p.windowDigest, MinBase: p.minBase}
 }
 
 // decodeFork returns a nil state if the record with recordSequence has no fork.
@@ -82,15 +85,18 @@ func (t *transaction) selectFork(c *change, previous narrowPayload) (state []byt
 	}
 }
 
-// appendNarrowPayload stores no stamps for a document that some of its readers have not held before,
-// so that everything counts as changed by this commit.
 func (t *transaction) appendNarrowPayload(dst []byte, c *change) []byte {
-	previous := splitPayload(c.previousPayload)
-	if c.previousPayload == nil || c.isReplaced || c.next.LocalityKey != c.previous.LocalityKey || !c.isModified && previous.stamps == nil {
-		return revtree.AppendState(dst, c.state)
+	return t.appendStampedState(dst, c, splitPayload(c.previousPayload), func(dst []byte) []byte { return revtree.AppendState(dst, c.state) })
+}
+
+// appendStampedState stores no stamps for a document that some of its readers have not held before,
+// so that everything counts as changed by this commit.
+func (t *transaction) appendStampedState(dst []byte, c *change, previous narrowPayload, appendState func(dst []byte) []byte) []byte {
+	if previous.state == nil || c.isReplaced || c.next.LocalityKey != c.previous.LocalityKey || !c.isModified && previous.stamps == nil {
+		return appendState(dst)
 	}
 	start := len(dst) + stampedHeaderBytes
-	dst = revtree.AppendState(append(append(dst, stampedMarker...), 0, 0, 0, 0), c.state)
+	dst = appendState(append(append(dst, stampedMarker...), 0, 0, 0, 0))
 	state := dst[start:]
 	binary.LittleEndian.PutUint32(dst[start-4:], uint32(len(state)))
 	if !c.isModified {
@@ -98,6 +104,7 @@ func (t *transaction) appendNarrowPayload(dst []byte, c *change) []byte {
 	}
 	stamper := stampers.Get().(*delta.Stamper)
 	defer stampers.Put(stamper)
+	stamper.FindsDerivedIDs = !t.database.isTablet() // A tablet sends few of the leaves that it stores.
 	var fork []byte
 	if forkState, editSequence := t.selectFork(c, previous); forkState != nil {
 		fork = stamper.AppendReverse(binary.AppendUvarint(nil, editSequence), state, forkState)
@@ -118,14 +125,14 @@ func (d *Database) dropForks(ctx context.Context) error {
 	}
 	return d.scanPaged(kv.NewPrefixRange(d.space.AppendPrefix(nil, layout.KindRecord)), func(_, value []byte) error {
 		stored, _ := layout.DecodeRecord(value) // A damaged record is reported when it is read.
-		if stored.Flags&(layout.FlagEvicted|layout.FlagWide) != 0 || len(splitPayload(stored.Payload).fork) == 0 {
+		if stored.Flags&layout.FlagEvicted != 0 || len(splitRecord(&stored).fork) == 0 {
 			return ctx.Err()
 		}
 		id := string(stored.ID)
 		return d.update([]string{id}, new(durabilityPoint), func(t *transaction) error {
 			c := t.byID[id]
 			err := t.load(c)
-			c.isRewritten = len(splitPayload(c.previousPayload).fork) > 0
+			c.isRewritten = len(splitPayload(c.previousPayload).fork)+len(t.readWindow(c).fork) > 0
 			return err
 		})
 	})

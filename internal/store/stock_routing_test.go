@@ -5,11 +5,8 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/revtree"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
-
-var handoverAccess = Access{Name: "tablet", Read: []string{"crew"}, Write: []string{"crew", "next"}}
 
 func TestStockDeletionAgainstSeveralEditsIsListed(t *testing.T) {
 	for parent, tombstone := range map[string]string{"1-a": "2-t", "2-b": "3-t"} {
@@ -40,7 +37,6 @@ func TestDeletionOfAHiddenDocumentIsListed(t *testing.T) {
 }
 
 func TestStockHandoverThroughAFormerDepotRoutes(t *testing.T) {
-	knownbug.ExpectFailure(t, 257, "expected [crew]")
 	for _, isDropped := range []bool{true, false} {
 		hub, depot, first := newDepotAfterRemoval(t, isDropped)
 		device := Access{Name: "tablet", Read: []string{"third"}, Write: []string{"crew", "third"}}
@@ -67,22 +63,7 @@ func TestLaterHandoverFailsNoUploadOfAHiddenDocument(t *testing.T) {
 }
 
 func TestLaterHandoverFailsNoUploadOfAVisibleDocument(t *testing.T) {
-	knownbug.ExpectFailure(t, 231, "outside the granted channels")
 	require.NoError(t, pushForwardedHandover(t, false))
-}
-
-func TestForeignDepotForwardsForAHolderOfAMigratedDocument(t *testing.T) {
-	for expectedChannel, channels := range map[string][]string{"other": {"other"}, "crew": nil} {
-		for _, editedChannels := range [][]string{{"crew"}, nil} {
-			hub := newServerFixture(t, ProfileServer)
-			hub.apply(newStockEdit(t, channels, "2-m", "1-a"))
-			server := hub.db.WithAccess(foreignDepotAccess)
-			require.ErrorIs(t, forwardStockEdit(t, newForeignDepot(t), server, buildAccess("crew"), newStockEdit(t, []string{"crew"}, "2-x", "1-x")), ErrForbidden)
-			require.NoError(t, forwardStockEdit(t, newForeignDepot(t), server, buildAccess("crew"), newStockEdit(t, editedChannels, "2-edit", "1-a")))
-			requireEqual(t, "leaf count", len(hub.getLeaves("a")), 2)
-			hub.requireCurrentChannels("a", expectedChannel)
-		}
-	}
 }
 
 // uploadCreationAfterHandover requires that hub accepts a depot's edit of the revision before a handover to "next".
@@ -95,13 +76,12 @@ func uploadCreationAfterHandover(t *testing.T, hub *fixture) {
 func TestHubAcceptsACreationAfterItsStockHandover(t *testing.T) {
 	for _, device := range []Access{handoverAccess, buildAccess("crew", "next")} {
 		hub := newServerFixture(t, ProfileServer)
-		require.NoError(t, uploadEdit(t, hub.db.WithAccess(device), newStockEdit(t, []string{"next"}, "2-handover", "1-a"), false))
+		require.NoError(t, pushStockEdit(hub.db.WithAccess(device), newStockEdit(t, []string{"next"}, "2-handover", "1-a")))
 		uploadCreationAfterHandover(t, hub)
 	}
 }
 
 func TestHubAcceptsACreationAfterItsStockHandoverAtAnotherDepot(t *testing.T) {
-	knownbug.ExpectFailure(t, 261, "outside the granted channels")
 	hub, depot := newServerFixture(t, ProfileServer), newServerFixture(t, ProfileDepot)
 	require.NoError(t, depot.db.SetSubscription([]string{"next"}))
 	require.NoError(t, forwardStockEdit(t, depot, hub.Handle, handoverAccess, newStockEdit(t, []string{"next"}, "2-handover", "1-a")))
@@ -110,7 +90,7 @@ func TestHubAcceptsACreationAfterItsStockHandoverAtAnotherDepot(t *testing.T) {
 
 func TestCreationWithoutAHandoverGrantHasNoUnseenRevision(t *testing.T) {
 	hub := newServerFixture(t, ProfileServer)
-	require.NoError(t, uploadEdit(t, hub.db.WithAccess(buildAccess("other")), newStockEdit(t, []string{"other"}, "2-b", "1-a"), false))
+	require.NoError(t, pushStockEdit(hub.db.WithAccess(buildAccess("other")), newStockEdit(t, []string{"other"}, "2-b", "1-a")))
 	requireForbiddenEdit(t, hub.db.WithAccess(buildAccess("crew")), newStockEdit(t, []string{"crew"}, "2-x", "1-a"))
 }
 
@@ -135,7 +115,7 @@ func TestSplitStockPushRoutesLikeOneRequest(t *testing.T) {
 			}
 			offerRevisions(t, split.db.WithAccess(device), offered...)
 			for _, edit := range edits {
-				require.NoError(t, uploadEdit(t, split.db.WithAccess(device), edit, false))
+				require.NoError(t, pushStockEdit(split.db.WithAccess(device), edit))
 			}
 			require.NoError(t, joined.View("a", func(d *Document) error {
 				split.requireCurrentChannels("a", d.State.CurrentChannels()...)
@@ -151,9 +131,9 @@ func TestSplitStockPushRevertsNoConcurrentReassignment(t *testing.T) {
 	hub.addBranch("a", []string{"crew"}, "2-b", "1-a")
 	device := hub.db.WithAccess(buildAccess("crew"))
 	offerRevisions(t, device, "3-t", "2-w")
-	require.NoError(t, uploadEdit(t, device, newStockEdit(t, nil, "3-t", "2-x", "1-a"), false))
+	require.NoError(t, pushStockEdit(device, newStockEdit(t, nil, "3-t", "2-x", "1-a")))
 	hub.put("a", "moved", "other")
-	require.NoError(t, uploadEdit(t, device, newStockEdit(t, []string{"crew"}, "2-w", "1-a"), false))
+	require.NoError(t, pushStockEdit(device, newStockEdit(t, []string{"crew"}, "2-w", "1-a")))
 	hub.requireCurrentChannels("a", "other")
 }
 
@@ -193,69 +173,22 @@ func TestResolutionThatAStockPeerRepeatsIsNoDeleteConflict(t *testing.T) {
 			require.NoError(t, copyDocument(t, server, depot.Handle, "a", true).Err)
 			for _, node := range []*fixture{hub, depot} {
 				node.requireCurrentChannels("a", "crew")
-				node.requireDeleteConflict("a", isDeletedFirst)
+				node.requireDeleteConflict("a", false) // The deletion of one of two live leaves is a resolution too.
 			}
 		}
 	}
 }
 
-func TestSecondHubAddsNoOverruledEqualFork(t *testing.T) {
-	first, second := newServerFixture(t, ProfileServer), newServerFixture(t, ProfileServer)
-	first.apply(newStockEdit(t, nil, "2-t", "1-a"))
-	require.NoError(t, copyDocument(t, first.Handle, second.Handle, "a", true).Err)
-	for _, channel := range []string{"crew", "other"} {
-		require.NoError(t, uploadEdit(t, first.db.WithAccess(buildAccess(channel)), newStockEdit(t, []string{channel}, "2-"+channel, "1-a"), false))
-	}
-	require.NoError(t, copyDocument(t, first.Handle, second.Handle, "a", true).Err)
-	first.requireCurrentChannels("a", "crew")
-	second.requireCurrentChannels("a", "crew")
-}
-
-func TestMoveAndDeletionBetweenTwoCopiesRouteToTheLastHolder(t *testing.T) {
-	earlyEdit, seenEdit := newStockEdit(t, []string{"early"}, "2-z", "1-a"), newStockEdit(t, []string{"seen"}, "3-z", "2-b", "1-a")
-	lastCopy, lastEdit := newStockEdit(t, []string{"last"}, "3-c", "2-b", "1-a"), newStockEdit(t, []string{"last"}, "4-z", "3-c", "2-b", "1-a")
-	for name, test := range map[string]struct {
-		edits    []Edit
-		expected []string
-	}{
-		"unedited copy":          {[]Edit{lastCopy}, []string{"last", "seen"}},
-		"edit first":             {[]Edit{lastEdit, seenEdit, earlyEdit}, []string{"last"}},
-		"edit last":              {[]Edit{earlyEdit, seenEdit, lastEdit}, []string{"last"}},
-		"holder before the copy": {[]Edit{earlyEdit}, []string{"seen"}},
-		"after a server's move":  {[]Edit{seenEdit, newEdit("a", seenEdit.Path[0], "moved", "third"), lastEdit}, []string{"third"}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runWriteAndMerge(t, func(t *testing.T, hub *fixture, isMerged bool) {
-				second := newServerFixture(t, ProfileServer)
-				hub.addBranch("a", []string{"seen"}, "2-b", "1-a")
-				hub.apply(newStockEdit(t, nil, "5-t", "4-d", "3-c", "2-b", "1-a"))
-				require.NoError(t, copyDocument(t, hub.Handle, second.Handle, "a", true).Err)
-				for _, edit := range test.edits {
-					if edit.Path == nil {
-						hub.apply(edit)
-					} else {
-						require.NoError(t, uploadEdit(t, hub.db.WithAccess(buildAccess(edit.Channels...)), edit, isMerged))
-					}
-				}
-				require.NoError(t, copyDocument(t, hub.Handle, second.Handle, "a", true).Err)
-				hub.requireCurrentChannels("a", test.expected...)
-				second.requireCurrentChannels("a", test.expected...)
-			})
-		})
-	}
-}
-
 func TestStockDeviceCorrectsItsHandoverUntilAnotherEdit(t *testing.T) {
-	knownbug.ExpectFailure(t, 270, "Audience = [next], expected [crew]")
 	for expectedChannel, isEdited := range map[string]bool{"crew": false, "next": true} {
 		hub := newServerFixture(t, ProfileServer)
 		hub.addBranch("a", []string{"crew"}, "1-a")
 		device := hub.db.WithAccess(handoverAccess)
-		require.NoError(t, uploadEdit(t, device, newStockEdit(t, []string{"next"}, "2-handover", "1-a"), false))
+		require.NoError(t, pushStockEdit(device, newStockEdit(t, []string{"next"}, "2-handover", "1-a")))
 		if isEdited {
 			hub.put("a", "started", "next")
 		}
-		require.NoError(t, uploadEdit(t, device, newStockEdit(t, []string{"crew"}, "3-correction", "2-handover", "1-a"), false))
+		require.NoError(t, pushStockEdit(device, newStockEdit(t, []string{"crew"}, "3-correction", "2-handover", "1-a")))
 		hub.requireCurrentChannels("a", expectedChannel)
 	}
 }
@@ -263,24 +196,23 @@ func TestStockDeviceCorrectsItsHandoverUntilAnotherEdit(t *testing.T) {
 func TestStockDeviceEditsAnOrderThatItCreatedAndHandedOverOffline(t *testing.T) {
 	hub := newServerFixture(t, ProfileServer)
 	device := hub.db.WithAccess(handoverAccess)
-	require.NoError(t, uploadEdit(t, device, newStockEdit(t, []string{"next"}, "2-handover", "1-a"), false))
+	require.NoError(t, pushStockEdit(device, newStockEdit(t, []string{"next"}, "2-handover", "1-a")))
 	reader := hub.db.WithAccess(Access{Name: "reader", Read: []string{"next", "other"}, Write: []string{"other"}})
 	requireForbiddenEdit(t, reader, newStockEdit(t, []string{"next"}, "3-x", "2-handover", "1-a"))
-	require.NoError(t, uploadEdit(t, device, newStockEdit(t, []string{"next"}, "3-edit", "2-handover", "1-a"), false))
+	require.NoError(t, pushStockEdit(device, newStockEdit(t, []string{"next"}, "3-edit", "2-handover", "1-a")))
 	hub.requireCurrentChannels("a", "next")
 	require.ErrorIs(t, device.View("a", nil), ErrNotFound)
 }
 
 func TestReaderGainsNoWriteAccessToAHandedOverOrderThroughADepot(t *testing.T) {
 	hub := newServerFixture(t, ProfileServer)
-	require.NoError(t, uploadEdit(t, hub.db.WithAccess(handoverAccess), newStockEdit(t, []string{"next"}, "2-handover", "1-a"), false))
+	require.NoError(t, pushStockEdit(hub.db.WithAccess(handoverAccess), newStockEdit(t, []string{"next"}, "2-handover", "1-a")))
 	reader := Access{Name: "reader", Read: []string{"next", "other"}, Write: []string{"other"}}
 	edit := newStockEdit(t, []string{"other"}, "3-x", "2-handover", "1-a")
 	require.ErrorIs(t, forwardStockEdit(t, newForeignDepot(t), hub.db.WithAccess(foreignDepotAccess), reader, edit), ErrForbidden)
 }
 
 func TestRepeatedResolutionIsNoDeleteConflictAfterAnEdit(t *testing.T) {
-	knownbug.ExpectFailure(t, 260, "HasDeleteConflict")
 	hub, depot := repeatResolution(t, false)
 	depot.put("a", "edited", "crew")
 	require.NoError(t, copyDocument(t, depot.Handle, hub.db.WithAccess(depotAccess), "a", false).Err)
@@ -291,7 +223,7 @@ func TestRepeatedResolutionIsNoDeleteConflictAfterAnEdit(t *testing.T) {
 func TestFormerCrewCannotCorrectAServersMove(t *testing.T) {
 	hub := newServerFixture(t, ProfileServer)
 	first, move := hub.put("a", "order", "crew"), hub.put("a", "order", "next")
-	require.NoError(t, uploadEdit(t, hub.db.WithAccess(handoverAccess), newStockEdit(t, []string{"crew"}, "3-back", move.String(), first.String()), false))
+	requireForbiddenEdit(t, hub.db.WithAccess(handoverAccess), newStockEdit(t, []string{"crew"}, "3-back", move.String(), first.String()))
 	hub.requireCurrentChannels("a", "next")
 }
 
@@ -299,20 +231,19 @@ func TestFormerCrewCannotCorrectAnotherClientsMove(t *testing.T) {
 	hub := newServerFixture(t, ProfileServer)
 	hub.addBranch("a", []string{"crew"}, "1-a")
 	dispatcher := hub.db.WithAccess(Access{Name: "dispatcher", Read: []string{"crew", "next"}, Write: []string{"crew", "next"}})
-	require.NoError(t, uploadEdit(t, dispatcher, newStockEdit(t, []string{"next"}, "2-move", "1-a"), false))
-	require.NoError(t, uploadEdit(t, hub.db.WithAccess(handoverAccess), newStockEdit(t, []string{"crew"}, "3-back", "2-move", "1-a"), false))
+	require.NoError(t, pushStockEdit(dispatcher, newStockEdit(t, []string{"next"}, "2-move", "1-a")))
+	requireForbiddenEdit(t, hub.db.WithAccess(handoverAccess), newStockEdit(t, []string{"crew"}, "3-back", "2-move", "1-a"))
 	hub.requireCurrentChannels("a", "next")
 }
 
 func TestFormerCrewCannotTakeAnOrderBackThroughItsDepot(t *testing.T) {
 	hub, depot, first := newDepotAfterRemoval(t, true)
 	edit := newStockEdit(t, []string{"crew"}, "3-back", hub.getLeaves("a")[0].String(), first.String())
-	require.NoError(t, forwardStockEdit(t, depot, hub.db.WithAccess(depotAccess), buildCrewAccess("crew"), edit))
+	require.ErrorIs(t, forwardStockEdit(t, depot, hub.db.WithAccess(depotAccess), buildCrewAccess("crew"), edit), ErrForbidden)
 	require.ErrorIs(t, hub.db.WithAccess(buildCrewAccess("crew")).View("a", func(*Document) error { return nil }), ErrNotFound)
 }
 
 func TestSplitStockPushWithTwoTombstonesRoutesLikeOneRequest(t *testing.T) {
-	knownbug.ExpectFailure(t, 259, "the split push routes to [other third], expected [other] as in one request")
 	crew := []string{"crew"}
 	pushes := [][]Edit{
 		{newStockEdit(t, nil, "3-r3", "2-r1", "1-r0"), newStockEdit(t, crew, "2-r2", "1-r0")},
@@ -358,7 +289,7 @@ func TestReaderTakesNoOrderInADeleteConflictThroughADepot(t *testing.T) {
 	hub := newServerFixture(t, ProfileServer)
 	hub.addBranch("a", []string{"crew"}, "1-a")
 	hub.apply(newStockEdit(t, nil, "3-t", "2-b", "1-a"))
-	require.NoError(t, uploadEdit(t, hub.db.WithAccess(buildAccess("crew")), newStockEdit(t, []string{"crew"}, "2-edit", "1-a"), false))
+	require.NoError(t, pushStockEdit(hub.db.WithAccess(buildAccess("crew")), newStockEdit(t, []string{"crew"}, "2-edit", "1-a")))
 	reader := Access{Name: "reader", Read: []string{"crew", "other"}, Write: []string{"other"}}
 	edit := newStockEdit(t, []string{"other"}, "3-x", "2-b", "1-a")
 	_ = forwardStockEdit(t, newForeignDepot(t), hub.db.WithAccess(foreignDepotAccess), reader, edit) // A refusal is correct.
@@ -368,19 +299,20 @@ func TestReaderTakesNoOrderInADeleteConflictThroughADepot(t *testing.T) {
 func TestSharedGrantOfACreatorOpensNoOrder(t *testing.T) {
 	hub := newServerFixture(t, ProfileServer)
 	creator := Access{Name: "creator", Read: []string{"bulletins", "crew"}, Write: []string{"bulletins", "crew", "next"}}
-	require.NoError(t, uploadEdit(t, hub.db.WithAccess(creator), newStockEdit(t, []string{"next"}, "2-b", "1-a"), false))
+	require.NoError(t, pushStockEdit(hub.db.WithAccess(creator), newStockEdit(t, []string{"next"}, "2-b", "1-a")))
 	requireForbiddenEdit(t, hub.db.WithAccess(buildAccess("bulletins", "third")), newStockEdit(t, []string{"third"}, "1-x"))
 }
 
-func TestDeletionAfterARepeatedWinnerStaysADeleteConflict(t *testing.T) {
-	for _, pullsFirst := range []bool{false, true} {
-		hub, depot, moved := repeatWinner(t, false)
-		depot.apply(Edit{ID: "a", Parent: moved, Deleted: true})
-		server := hub.db.WithAccess(depotAccess)
-		if pullsFirst {
-			require.NoError(t, copyDocument(t, server, depot.Handle, "a", true).Err)
-		}
-		require.NoError(t, copyDocument(t, depot.Handle, server, "a", false).Err)
-		hub.requireDeleteConflict("a", true)
-	}
+// Such a tablet requests a creation, which counts as an edit of the existing document.
+func TestStockPushToATabletWithoutTheDocumentMovesNothing(t *testing.T) {
+	hub, tablet := newHub(t), newFixture(t)
+	hub.addBranch("a", []string{"other"}, "1-a")
+	tablet.addBranch("a", []string{"crew"}, "3-c", "2-b", "1-a")
+	require.NoError(t, copyDocument(t, tablet.Handle, hub.Handle, "a", false).Err)
+	requireEqual(t, "leaves", hub.getLeaves("a"), tablet.getLeaves("a"))
+	hub.requireCurrentChannels("a", "other")
+	require.NoError(t, hub.View("a", func(d *Document) error {
+		requireEqual(t, "HasChannelConflict", d.State.Conflicts().HasChannelConflict, true)
+		return nil
+	}))
 }

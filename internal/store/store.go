@@ -8,7 +8,7 @@
 //
 //  1. compactor.semaphore, Store.collectionSemaphore, Store.objectCollectionSemaphore, Store.blobCollection.
 //  2. Store.catalogSemaphore, settingsStore.settingsSemaphore, Store.pathLocks, stagedIndex.loadMutex.
-//  3. The locks of documents or of blobs. A lockTable sorts the keys of one call. Then queryIndexes.lock.
+//  3. The locks of documents or of blobs. A lockTable sorts the keys of one call. Then the lock of queries.Indexes.
 //  4. The commit lock of kv.Engine.Apply, under which kv.Commit.Prepare runs.
 //  5. The mutexes of the caches, the markers, the blob index, the staged index, the writer ids and the watchers,
 //     and the semaphore of the damage alarm.
@@ -44,6 +44,14 @@ type Store struct {
 	metrics metrics
 	ballast *ballast
 
+	pendingAuthority atomic.Pointer[PendingAuthority]
+	pendingSignals   chan struct{}
+
+	// policies has each *fieldmerge.Policy of SetPolicy by its logical name.
+	policies                    sync.Map
+	mergeAuthority              atomic.Pointer[MergeAuthority]
+	mergeSignals, policySignals chan struct{}
+
 	wideCache wideCache
 	// pathLocks holds a codebook's file from its creation until it is durable.
 	pathLocks lockTable
@@ -53,8 +61,11 @@ type Store struct {
 	random      *rand.ChaCha8
 
 	// catalogSemaphore serializes changes to the set of databases and replacement of the engine.
-	catalogSemaphore chan struct{}
-	blobStores       map[layout.Keyspace]*blobStore
+	catalogSemaphore   chan struct{}
+	blobStores         map[layout.Keyspace]*blobStore
+	unconfirmedBackups unconfirmedBackups
+	// getPeerCoverageTime is nil until SetPeerCoverage.
+	getPeerCoverageTime func(database string) time.Time
 	// bucket is nil without Options.Objects.
 	bucket                    *blob.Bucket
 	objectCollectionSemaphore chan struct{}
@@ -82,8 +93,7 @@ type Store struct {
 	// skipsMaintenance is set by Repair, which must delete nothing that is intact.
 	skipsMaintenance bool
 	// hasTornTail is set from an inspection that found one until the next epochs start. It requires catalogSemaphore.
-	hasTornTail     bool
-	withdrawalCheck atomic.Pointer[WithdrawalCheck]
+	hasTornTail bool
 	// needsRepair makes the next open verify every table. It is set when Pebble finds a damaged one.
 	needsRepair atomic.Bool
 	// lastShortage belongs to isOutOfSpace.
@@ -127,7 +137,7 @@ func newStore(options Options) (*Store, error) {
 		options: options, tuning: options.getTuning(), random: rand.NewChaCha8(seed), ballast: newBallast(options.FS, options.Directory),
 		catalogSemaphore: make(chan struct{}, 1), collectionSemaphore: make(chan struct{}, 1), blobStores: make(map[layout.Keyspace]*blobStore),
 		blobCollection: semaphore.NewWeighted(math.MaxInt32), abandonedFiles: semaphore.NewWeighted(math.MaxInt32), closing: notify.NewLatch(), closed: make(chan struct{}),
-		alarm: damageAlarm{semaphore: make(chan struct{}, 1)},
+		pendingSignals: make(chan struct{}, 1), mergeSignals: make(chan struct{}, 1), policySignals: make(chan struct{}, 1), alarm: damageAlarm{semaphore: make(chan struct{}, 1)},
 	}
 	s.throttle.metrics = &s.metrics
 	if options.Objects != nil {

@@ -40,14 +40,13 @@ func (h *Handle) WithoutPastRemovals(subscriberEpoch uint64) *Handle {
 // that have left scope into the feed again, because the subscriber's checkpoint may be past their
 // removal, and returns them. The change is durable no later than any write that follows.
 func (h *Handle) RepeatRemovals(ids, scope []string) (repeated []string, err error) {
-	d, channels := h.database, layout.NewChannelSet(scope, scope == nil).Intersect(h.read)
+	d, channels := h.database, h.restrictScope(scope)
 	isRemoved := func(pointer *layout.Header) bool {
 		return pointer.Exists() && channels.MeetsHistory(pointer.Channels) && (!pointer.IsVisible() || !channels.MeetsCurrentChannels(pointer.Channels))
 	}
 	err = d.readHeaders(len(ids), func(index int) string { return ids[index] }, func(_ *reader, index int, pointer *layout.Header) error {
 		if isRemoved(pointer) {
 			repeated = append(repeated, ids[index])
-			d.refetches.repeated.add(ids[index], pointer)
 		}
 		return nil
 	})
@@ -59,7 +58,9 @@ func (h *Handle) RepeatRemovals(ids, scope []string) (repeated []string, err err
 		func(t *transaction, index int) error {
 			c := t.byID[repeated[index]]
 			err := t.load(c)
-			c.isModified = err == nil && c.loadError == nil && isRemoved(&c.previous)
+			if c.isModified = err == nil && c.loadError == nil && isRemoved(&c.previous); c.isModified {
+				d.refetches.repeated.add(c.id, &c.previous)
+			}
 			return err
 		})
 }
@@ -69,7 +70,7 @@ func (h *Handle) RepeatRemovals(ids, scope []string) (repeated []string, err err
 // checkpoint is past the document. So it enters the feed again: at once if isHub, and otherwise when an upstream has
 // answered with a state. The change is durable no later than any write that follows.
 func (h *Handle) DisputeRemovals(ids, scope []string, isHub bool) error {
-	channels := layout.NewChannelSet(scope, scope == nil).Intersect(h.read)
+	channels := h.restrictScope(scope)
 	return h.database.updateInBatches(len(ids), new(durabilityPoint),
 		func(index int) (string, int) { return ids[index], 0 },
 		func(t *transaction, index int) (err error) {
@@ -104,9 +105,16 @@ func (r *repeatedRemovals) add(id string, pointer *layout.Header) {
 	if r.byID == nil || len(r.byID) == maxCount {
 		r.byID = make(map[string]repeatedState)
 	}
-	if r.byID[id].digest != pointer.Digest {
+	if state, found := r.byID[id]; !found || state.digest != pointer.Digest {
 		r.byID[strings.Clone(id)] = repeatedState{pointer.Digest, pointer.Sequence}
 	}
+}
+
+// remove follows each removal that changes the record of id, because the digest does not cover the version vector that it relays.
+func (r *repeatedRemovals) remove(id string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	delete(r.byID, id)
 }
 
 // findFirstSequence returns the lowest known sequence of the state of pointer.

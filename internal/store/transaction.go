@@ -34,6 +34,9 @@ type transaction struct {
 	mayUseReserve bool
 	// estimatedBytes, unless 0, is the expected size of all records.
 	estimatedBytes int
+	// keepsHistory is read from the policy once, so that it holds for the whole transaction.
+	keepsHistory bool
+	history      historyCommit
 }
 
 // A change is the working copy of one document.
@@ -52,13 +55,11 @@ type change struct {
 	previousWinner revtree.Leaf
 	// evictedVersion is the version vector of an eviction marker.
 	evictedVersion revtree.VersionVector
-	// removedHistory is the channel history of an eviction marker that replaces no record.
+	// removedHistory is the channel history that an upstream has sent with a removal.
 	removedHistory []string
 	// isHidden and isEvictedVersionReplicated are layout.FlagHidden and layout.FlagReplicated. hasOwnEdit is set by a
 	// change that did not come from an upstream.
 	isHidden, isEvictedVersionReplicated, hasOwnEdit bool
-	// isFromClient is set by a change that a client has replicated, and isFromUpstream by one of an upstream.
-	isFromClient, isFromUpstream bool
 	// hasNewPathGap sets layout.FlagPathGap.
 	hasNewPathGap bool
 
@@ -77,11 +78,13 @@ type change struct {
 	recent *recentChange
 	// mergedBy is the Handle whose Merge changed the state, if one did.
 	mergedBy *Handle
+	// history is nil unless the transaction keeps history, and has loaded state.
+	history *pendingHistory
 }
 
 // getHistory returns the stored channel history together with that of the working copy.
 func (c *change) getHistory() []string {
-	return revtree.UnionChannels(c.state.ChannelHistory(), c.previous.Channels.GetHistory())
+	return layout.ExtendHistory(c.previous.Channels.GetHistory(), c.state)
 }
 
 // A durabilityPoint is what a caller must wait for before it reveals the result of a transaction.
@@ -103,7 +106,7 @@ func (d *Database) update(ids []string, point *durabilityPoint, mutate func(*tra
 	keys := d.locks.lock(ids)
 	defer d.locks.unlock(keys)
 	return d.read(func(r *reader) (err error) {
-		t := &transaction{database: d, reader: r, batch: d.engine.NewBatch()}
+		t := &transaction{database: d, reader: r, batch: d.engine.NewBatch(), keepsHistory: d.KeepsHistory()}
 		defer func() { t.finish(err == nil) }()
 		if err := t.readHeaders(ids, point); err != nil {
 			return err
@@ -201,6 +204,9 @@ func (t *transaction) load(c *change) error {
 		c.state = new(revtree.State)
 	}
 	c.setLoadedState(c.state)
+	if t.keepsHistory {
+		c.history = newPendingHistory(c.state)
+	}
 	return nil
 }
 
@@ -230,7 +236,10 @@ func (t *transaction) noteResult(c *change, result revtree.Result) {
 	if result.WriterReused {
 		t.database.raiseAlarm("a peer showed a counter that this writer never issued", c.id)
 	}
-	if result.ReissuedLeaves > 0 {
+	if result.UnacknowledgedLeaves > 0 {
+		t.database.raiseAlarm("a counter covered a tablet's unacknowledged edit, and no id shows a descendant; the leaf was kept", c.id)
+	}
+	if result.ReissuedLeaves > result.UnacknowledgedLeaves {
 		t.database.raiseAlarm("a merge covered a leaf without superseding it; the leaf was kept", c.id)
 	}
 	if result.HasInvalidCounter {
@@ -242,13 +251,13 @@ func (t *transaction) noteResult(c *change, result revtree.Result) {
 	c.isRewritten = c.isRewritten || result.PathsExtended
 	if result.Changed {
 		c.isModified, c.origin = true, 0
-		if c.previous.IsEvicted() || c.isReplaced || c.isHidden {
+		if (c.previous.IsEvicted() || c.isReplaced || c.isHidden) && !IsPendingRecordID(c.id) {
 			c.markForRefetch(c.evictedVersion)
 			if c.isEvictedVersionReplicated {
 				c.refetch.dropped = c.evictedVersion
 			}
 			c.isHidden = false
-			t.database.refetches.unconfirmed.remove(c.id)
+			t.database.refetches.unconfirmed.findQueue(c.id).remove(c.id)
 		}
 	}
 }
@@ -276,16 +285,19 @@ func (t *transaction) finish(isStored bool) {
 // recordBuffers holds the scratch space in which a transaction encodes its records.
 var recordBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// buildNextHeader sets c.next, except for its sequence.
-func (c *change) buildNextHeader(subscription layout.ChannelSet) {
+// buildNextHeader sets c.next, except for its sequence. tracksPulledOnly enables layout.FlagPulledOnly.
+func (c *change) buildNextHeader(tracksPulledOnly bool) {
 	if winner := c.state.Winner(); winner == nil {
 		c.next = layout.Header{Flags: layout.FlagEvicted, Channels: layout.EncodeChannelList(revtree.UnionChannels(c.getHistory(), c.removedHistory), nil)}
 	} else {
-		c.next = buildHeader(c.state, c.getHistory())
+		c.next = layout.BuildHeader(c.state, revtree.UnionChannels(c.previous.Channels.GetHistory(), c.removedHistory))
 	}
-	c.next.AddLocalFlags(c.computeReassignedFlag() | c.computePathGapFlag() | c.computeRemovalFlags(subscription) | c.computeForwardedFlag(subscription) | c.computeLocalCreationFlag(subscription))
+	c.next.AddLocalFlags(c.computePathGapFlag() | c.computeRemovalFlags(tracksPulledOnly))
 	// The indexes of a record from a release without the register may disagree with its state.
 	c.isModified = c.isModified || !slices.Equal(c.next.Channels, c.previous.Channels) || (c.next.Flags^c.previous.Flags)&layout.FlagConflicted != 0
+	// The offer of a document whose gap has closed makes each server that has inherited the gap ask again.
+	// The index entries repeat the flags, and a change of the subscription may have changed FlagPulledOnly.
+	c.isModified = c.isModified || (c.next.Flags^c.previous.Flags)&(layout.FlagPathGap|layout.FlagPulledOnly|layout.FlagUnanswered) != 0
 }
 
 // encode appends the record of c to buffer.
@@ -300,6 +312,9 @@ func (t *transaction) encode(buffer []byte, c *change) ([]byte, error) {
 	if c.isModified {
 		t.writeReferences(c)
 	}
+	if err := t.writeHistory(c); err != nil {
+		return nil, fmt.Errorf("record the history of document %q: %w", c.id, err)
+	}
 	start := len(buffer)
 	buffer = layout.BeginRecord(buffer, c.id, &c.next)
 	payloadStart := len(buffer)
@@ -313,31 +328,3 @@ func (t *transaction) encode(buffer []byte, c *change) ([]byte, error) {
 	layout.SealChecksum(c.record)
 	return buffer, nil
 }
-
-// buildHeader returns the header of a non-empty state, without a sequence.
-func buildHeader(state *revtree.State, history []string) layout.Header {
-	winner := state.Winner()
-	h := layout.Header{
-		Digest: state.Digest(), LeafCount: uint64(state.LeafCount()),
-		Winner:   revtree.AppendRevisionID(make([]byte, 0, 24), winner.ID),
-		Channels: layout.EncodeChannelList(history, state.CurrentChannels()),
-	}
-	h.LocalityKey = h.Channels.ComputeLocalityKey()
-	if winner.Deleted {
-		h.Flags |= layout.FlagDeleted
-	}
-	if state.IsConflicted() {
-		h.Flags |= layout.FlagConflicted
-	}
-	if state.HasAmbiguousWinner() {
-		h.Flags |= layout.FlagAmbiguousWinner
-	}
-	if state.IsWide() {
-		h.Flags |= layout.FlagWide | layout.FlagAttachments
-	} else if len(winner.Attachments) > 0 || h.LeafCount > 1 && slices.ContainsFunc(state.Leaves(), hasAttachments) {
-		h.Flags |= layout.FlagAttachments
-	}
-	return h
-}
-
-func hasAttachments(leaf *revtree.Leaf) bool { return len(leaf.Attachments) > 0 }

@@ -22,7 +22,7 @@ func (h *Handle) CompareOffers(offers []Offer) ([]OfferComparison, error) {
 	comparisons := make([]OfferComparison, len(offers))
 	var wideIndexes []int
 	err := d.readHeaders(len(offers), func(index int) string { return offers[index].ID }, func(r *reader, index int, pointer *layout.Header) error {
-		if pointer.Flags&layout.FlagWide != 0 && !d.matchesOffer(offers[index], pointer) {
+		if pointer.Flags&layout.FlagWide != 0 && !h.matchesOffer(offers[index], pointer) {
 			wideIndexes = append(wideIndexes, index)
 			return nil
 		}
@@ -52,16 +52,16 @@ func (h *Handle) ReadLeafHaveSet(id string) ([]byte, error) {
 
 // matchesOffer reports whether the pointer alone proves that offer brings nothing.
 // The record of a document that is marked for refetch may be corrupt, and a hidden one may have returned.
-func (d *Database) matchesOffer(offer Offer, pointer *layout.Header) bool {
-	return offer.Digest == pointer.Digest && !pointer.IsHidden() && !d.refetches.contains(offer.ID)
+func (h *Handle) matchesOffer(offer Offer, pointer *layout.Header) bool {
+	return offer.Digest == h.convertDigest(pointer.Digest, pointer.RoutingDigest) && !pointer.IsHidden() && !h.database.refetches.contains(offer.ID)
 }
 
 func (h *Handle) compareOffer(r *reader, offer Offer, pointer *layout.Header, listsLeaves bool, comparison *OfferComparison) error {
-	if !pointer.IsHeld() || !h.read.MeetsHistory(pointer.Channels) && !h.write.MeetsHistory(pointer.Channels) {
+	if !pointer.IsHeld() || !h.readsHidden && IsPendingRecordID(offer.ID) || !h.read.MeetsHistory(pointer.Channels) && !h.write.MeetsHistory(pointer.Channels) {
 		return nil
 	}
-	if h.database.matchesOffer(offer, pointer) {
-		*comparison = OfferComparison{Equal: true, Held: true}
+	if h.matchesOffer(offer, pointer) {
+		*comparison = OfferComparison{Equal: true, Held: true, HasGap: pointer.Flags&layout.FlagPathGap != 0}
 		return nil
 	}
 	if !h.read.MeetsHistory(pointer.Channels) {
@@ -76,7 +76,7 @@ func (h *Handle) compareOffer(r *reader, offer Offer, pointer *layout.Header, li
 		_ = h.database.reportCorruptDocument(offer.ID, err) // logged; the peer's copy repairs it
 	case err != nil:
 		return err
-	case offer.Digest == pointer.Digest && !pointer.IsHidden() && h.database.refetches.lost.getReportCount(offer.ID) == 0:
+	case offer.Digest == h.convertDigest(pointer.Digest, pointer.RoutingDigest) && !pointer.IsHidden() && h.database.refetches.lost.getReportCount(offer.ID) == 0:
 		// An equal offer cancels the document's download, which must not happen to that of a lost attachment.
 		*comparison = OfferComparison{Equal: true, Held: true}
 	default:
@@ -146,21 +146,18 @@ type transferSource struct {
 func (h *Handle) newTransferSource(scope []string) transferSource {
 	h.database.engine.store.metrics.transferReadCount.Add(1)
 	return transferSource{
-		handle: h, scope: layout.NewChannelSet(scope, scope == nil).Intersect(h.read), subscription: *h.database.subscription.Load(),
+		handle: h, scope: h.restrictScope(scope), subscription: *h.database.subscription.Load(),
 	}
 }
 
-// isPlainRecord reports whether stored is a narrow, visible state inside the scope.
-func (s *transferSource) isPlainRecord(stored *layout.Record) bool {
-	return stored.Flags&(layout.FlagEvicted|layout.FlagWide|layout.FlagHidden) == 0 && s.scope.MeetsCurrentChannels(stored.Channels)
+// isVisibleRecord reports whether stored is a visible state inside the scope.
+func (s *transferSource) isVisibleRecord(stored *layout.Record) bool {
+	return stored.Flags&(layout.FlagEvicted|layout.FlagHidden) == 0 && s.scope.MeetsCurrentChannels(stored.Channels)
 }
 
-// describeRecord returns the Transfer of a record that isPlainRecord, without its Data.
+// describeRecord returns the Transfer of a record that isVisibleRecord, without its Data.
 func (s *transferSource) describeRecord(stored *layout.Record, sequence uint64) Transfer {
-	transfer := Transfer{Sequence: sequence, Retained: s.subscription.MeetsCurrentChannels(stored.Channels)}
-	s.handle.describeHistory(&transfer, stored.Flags, stored.Channels)
-	transfer.describeAssignment(stored)
-	return transfer
+	return Transfer{Sequence: sequence, Retained: s.subscription.MeetsCurrentChannels(stored.Channels)}
 }
 
 func (s *transferSource) readTransfer(r *reader, request *TransferRequest) (transfer Transfer, err error) {
@@ -168,28 +165,22 @@ func (s *transferSource) readTransfer(r *reader, request *TransferRequest) (tran
 	mayHoldDiscardedEdit := len(request.HaveSet) > 0 && len(d.refetches.find(request.ID).discarded) > 0
 	if request.Sequence != 0 && request.Sequence <= d.DurableSequence() && !mayHoldDiscardedEdit && !revtree.RequestsFingerprints(request.HaveSet) {
 		stored, found := r.findAdjacentRecord(request.ID, uint32(request.LocalityKey), request.Sequence)
-		if found && s.isPlainRecord(&stored) {
+		if found && stored.Flags&layout.FlagWide == 0 && s.isVisibleRecord(&stored) {
 			transfer = s.describeRecord(&stored, request.Sequence)
 			s.encodeRecord(&stored, request, &transfer)
 			return transfer, nil
 		}
 	}
 
-	pointer, err := r.readHeader(request.ID)
-	if err == nil {
-		err = d.waitForSequence(pointer.Sequence)
-	}
-	if err == nil && pointer.Flags&layout.FlagWide == 0 {
-		transfer, err = s.buildRequestedTransfer(r, request, &pointer)
-	} else if err == nil {
-		err = d.readLocked(request.ID, func(r *reader, pointer *layout.Header) (err error) {
-			transfer, err = s.buildRequestedTransfer(r, request, pointer)
-			return err
-		})
-	}
+	var channels layout.ChannelList
+	err = r.readLoadable(request.ID, func(r *reader, pointer *layout.Header) (err error) {
+		channels = pointer.Channels
+		transfer, err = s.buildRequestedTransfer(r, request, pointer)
+		return err
+	})
 	if errors.Is(err, ErrCorruption) {
 		err = d.reportCorruptDocument(request.ID, err)
-		if s.handle.read.MeetsHistory(pointer.Channels) {
+		if s.handle.read.MeetsHistory(channels) {
 			return Transfer{Err: err}, nil
 		}
 		return Transfer{}, nil
@@ -199,7 +190,7 @@ func (s *transferSource) readTransfer(r *reader, request *TransferRequest) (tran
 
 // encodeRecord sets the Data of transfer, or its Err for a malformed have set.
 func (s *transferSource) encodeRecord(stored *layout.Record, request *TransferRequest, transfer *Transfer) {
-	data, err := revtree.AppendEncodedTransfer(s.buffer[:0], getEncodedState(stored.Payload), request.HaveSet, revtree.TransferOptions{MaxBodyBytes: request.getMaxBodyBytes()})
+	data, err := revtree.AppendEncodedTransfer(s.buffer[:0], getEncodedState(stored.Payload), request.HaveSet, revtree.TransferOptions{MaxBodyBytes: request.getMaxBodyBytes(), OmitsRouting: s.handle.omitsRouting})
 	transfer.Err = err
 	if err == nil {
 		transfer.Data, s.buffer = data, data
@@ -211,12 +202,12 @@ func (s *transferSource) buildTransfer(r *reader, request *TransferRequest, poin
 	if s.needsVersionVector(request, pointer) && revtree.IsSketch(request.HaveSet) {
 		return Transfer{Data: revtree.AppendSketchRefusal(nil), IsOwned: true}, nil
 	}
-	if !pointer.Exists() {
+	if !pointer.Exists() || s.handle.isRemoved(pointer) && IsPendingRecordID(request.ID) {
 		return Transfer{}, nil
 	}
 	transfer := Transfer{Sequence: pointer.Sequence, Retained: pointer.IsVisible() && s.subscription.MeetsCurrentChannels(pointer.Channels)}
 	var err error
-	if transfer.Discarded, err = s.findDiscardedVersionVector(r, request, pointer); err != nil {
+	if transfer.Discarded, transfer.KeptVersionVector, err = s.findDiscardedVersionVector(r, request, pointer); err != nil {
 		return Transfer{}, err
 	}
 	if s.handle.isRemoved(pointer) || !s.scope.MeetsCurrentChannels(pointer.Channels) {
@@ -227,11 +218,9 @@ func (s *transferSource) buildTransfer(r *reader, request *TransferRequest, poin
 		transfer.Sequence = r.database.refetches.repeated.findFirstSequence(request.ID, pointer)
 		return transfer, nil
 	}
-	s.handle.describeHistory(&transfer, pointer.Flags, pointer.Channels)
 	if pointer.Flags&layout.FlagWide == 0 {
 		stored, err := r.readRecord(request.ID, pointer)
 		if err == nil {
-			transfer.describeAssignment(&stored)
 			s.encodeRecord(&stored, request, &transfer)
 		}
 		return transfer, err
@@ -240,11 +229,8 @@ func (s *transferSource) buildTransfer(r *reader, request *TransferRequest, poin
 	if err != nil {
 		return Transfer{}, err
 	}
-	if transfer.History != nil {
-		transfer.AssignmentNumber, transfer.VersionVector = state.Assignment().Number, slices.Clone(state.VersionVector())
-	}
 	data, encodeError := revtree.AppendTransfer(nil, state, request.HaveSet, revtree.TransferOptions{
-		MaxBodyBytes: request.getMaxBodyBytes(),
+		MaxBodyBytes: request.getMaxBodyBytes(), OmitsRouting: s.handle.omitsRouting, AbbreviatesTombstones: request.AbbreviatesTombstones,
 		LoadBody: func(leaf *revtree.Leaf) (body []byte, _ error) {
 			body, err = r.loadBody(request.ID, leaf)
 			return body, err
@@ -279,8 +265,12 @@ func (s *transferSource) buildRemoval(r *reader, request *TransferRequest, point
 	removal := &Removal{VersionVector: versionVector, RequestsFingerprints: isKnown && s.handle.maySupplyFingerprints(request.ID, pointer)}
 	r.database.relayConfirmation(request.ID, pointer, removal)
 	versionVector = removal.VersionVector
+	isCovered := versionVector.Dominates(claimed)
+	removal.IsDisplaced = !isCovered && s.handle.mayHoldDisplacedState(request.ID)
 	if !isKnown {
-		if !versionVector.Dominates(claimed) {
+		if removal.IsDisplaced {
+			return &Removal{IsDisplaced: true}, nil
+		} else if !isCovered {
 			return nil, nil
 		}
 		// Echoing the requester's own version vector reveals nothing, and lets a device that lost a grant drop its copy.
@@ -294,6 +284,13 @@ func (s *transferSource) buildRemoval(r *reader, request *TransferRequest, point
 				removal.VersionVector = versionVector.InvalidateUnproven(request.ID, claimed)
 			}
 		}
+	}
+	if len(claimed) > 0 && pointer.IsHeld() && !removal.RequestsFingerprints && isCovered {
+		isMerged, err := r.hasMergedLeaves(request, pointer)
+		if err != nil {
+			return nil, err
+		}
+		removal.RequestsFingerprints = !isMerged
 	}
 	for channel := range pointer.Channels.All() {
 		if s.scope.Contains(channel) {

@@ -57,6 +57,8 @@ type Access struct {
 	ReadAll, WriteAll bool
 	Read, Write       []string
 	Tier              Tier
+	// CanAssign is the assign grant of routing.Access. A server's full access implies it.
+	CanAssign bool
 }
 
 // IsFull reports whether a may read and write every channel.
@@ -93,14 +95,18 @@ type Edit struct {
 	// Path, if not nil, makes this a replicated edit (new_edits=false): Path[0] is the revision,
 	// its ancestors follow, and Parent is ignored.
 	Path []revtree.RevisionID
-	// Routing is that of an exported leaf. It counts only with Path, and only from an administrator or a hub.
+	// Routing is that of an exported leaf. It counts only with Path.
 	Routing *revtree.Routing
 	// LastLeafError, if set, refuses a replicated tombstone that would leave no live leaf in the current channels; see FailedWinners.
 	LastLeafError error `json:"-"`
+	// OfferedLeaves lists the leaves of the sender of a replicated edit, if its _revs_diff is known. Write sets it.
+	OfferedLeaves []revtree.RevisionID `json:",omitempty"`
 	// IsDeletedAtSource tells that the sender of a replicated tombstone has no live leaf of the document.
 	IsDeletedAtSource bool `json:"-"`
 	// OverridesTombstone tells Resolve whether the author has seen a tombstone. Nil overrides all.
 	OverridesTombstone func(revtree.RevisionID) bool
+	// mergedLosers is set by Resolve.
+	mergedLosers []revtree.RevisionID
 }
 
 // AttachmentStub names an attachment that is already stored. MD5 is optional.
@@ -112,6 +118,8 @@ type AttachmentStub struct {
 	// StatedPosition and StatedLength identify the attachment in a new edit if MD5 may cover a gzip encoding; see resolveEncodedStubs.
 	StatedPosition uint64
 	StatedLength   int64
+	// Lost, if not nil, is stored under a missing marker if no leaf matches the stub. That needs full access.
+	Lost *revtree.Attachment
 }
 
 // WriteResult is the outcome of one Edit.
@@ -196,7 +204,9 @@ type Offer struct {
 // OfferComparison answers an Offer. HaveSet is set if the document is Held and not Equal.
 type OfferComparison struct {
 	Equal, Held bool
-	HaveSet     []byte
+	// HasGap is set with Equal if another server may have fingerprints that this one lacks.
+	HasGap  bool
+	HaveSet []byte
 }
 
 // TransferRequest asks for the state of a document, relative to HaveSet.
@@ -207,6 +217,8 @@ type TransferRequest struct {
 	HaveSet               []byte
 	// MaxBodyBytes, unless 0, replaces MaxTransferBodyBytes.
 	MaxBodyBytes int
+	// AbbreviatesTombstones is as in revtree.TransferOptions, and applies to a wide document.
+	AbbreviatesTombstones bool
 }
 
 // Transfer answers a TransferRequest.
@@ -222,16 +234,11 @@ type Transfer struct {
 	IsDelta bool
 	// Retained is set if the document is inside this node's own subscription.
 	Retained bool
-	// AssignmentNumber and VersionVector are those of the state, if History is set.
-	AssignmentNumber uint64
-	VersionVector    revtree.VersionVector
-	// History is the channel history, if the requester may need an Attestation to push the document
-	// to another node. IsReassigned is set if the history has grown on this node.
-	History      []string
-	IsReassigned bool
 	// Discarded covers the states that this node has discarded. It is set if the have set has one of their
 	// edits that the current state lacks.
 	Discarded revtree.VersionVector
+	// KeptVersionVector, with Discarded, is that of the stored state.
+	KeptVersionVector revtree.VersionVector
 	// Err concerns this document only.
 	Err error
 }
@@ -242,18 +249,27 @@ type Removal struct {
 	VersionVector revtree.VersionVector
 	// Channels is the channel history within the scope and the read grants.
 	Channels []string
-	// Confirmed is set if two hubs hold VersionVector durably or, with IsSingleCopy, the only hub does.
+	// Confirmed is set if two hubs, or the only hub and its backup, hold VersionVector durably. With IsSingleCopy, only that hub does.
 	// The store sets them only to relay an upstream's confirmation.
 	Confirmed, IsSingleCopy bool
 	// IsComplete is set if the sender holds every subscribed channel, so that the document has moved
 	// into none of them. Confirmed implies it.
 	IsComplete bool
-	// RequestsFingerprints asks the receiver to upload its fingerprints before it drops the document.
+	// RequestsFingerprints tells that the sender lacks ids which the receiver may have. The receiver uploads its edits before it drops the document.
 	RequestsFingerprints bool
+	// IsDisplaced tells that another creation of the id has displaced a state of the sender, which may be the receiver's.
+	// The receiver uploads it again, to get its refusal. VersionVector is empty if the receiver may not read the other.
+	IsDisplaced bool
 	// IsDiscarded tells that VersionVector is a Transfer.Discarded. The fields above then have no meaning.
 	IsDiscarded bool
+	// Sequence is that of the change on the sender, or 0.
+	Sequence uint64
+	// KeptVersionVector is that of Transfer.
+	KeptVersionVector revtree.VersionVector
 	// MissingChannels are the subscribed channels that the sender does not hold.
 	MissingChannels []string
+	// HeldChannels are those that the sender holds, or nil for all. Without a subscription, MissingChannels names none.
+	HeldChannels []string
 }
 
 // Incoming is a transfer or a removal received from a peer.
@@ -263,6 +279,12 @@ type Incoming struct {
 	// Digest is that of the sender's state. Only ExpandDeltas sets it.
 	Digest  revtree.Digest
 	Removal *Removal
+	// UnuploadedBlobs is ListUnuploadedBlobs of an upstream. MergeBatch.LeavesAttachments does not apply to them.
+	UnuploadedBlobs [][32]byte
+	// displaces is the digest of a stored creation that a pending record holds, and that Transfer may therefore replace.
+	displaces revtree.Digest
+	// decoded, if not nil, is Transfer as ExpandDeltas has decoded it.
+	decoded *revtree.Transfer
 	// source is the record that ExpandDeltas read, which spares Merge a second read.
 	source struct {
 		sequence uint64
@@ -273,10 +295,12 @@ type Incoming struct {
 // MergeResult is the outcome of one Incoming.
 type MergeResult struct {
 	Changed, Dropped bool
+	// HasDroppedUpload tells that the dropped state had edits which did not come from an upstream.
+	HasDroppedUpload bool
 	// HasSupersededLeaf is that of revtree.Result.
 	HasSupersededLeaf bool
-	// NeedsFingerprints tells that the state is merged, and must be requested again with its fingerprints.
-	NeedsFingerprints bool
+	// HasLiveConflict tells that the change has left several live leaves.
+	HasLiveConflict bool
 	// ConflictChannels has the current channels if a client has changed a document that has several leaves or a former channel, and is otherwise nil.
 	ConflictChannels []string
 	// PreviousChannels has the channels that were current before a client's change that left several leaves, and is otherwise nil.
@@ -301,14 +325,11 @@ type MergeBatch struct {
 	FromUpstream bool
 	// LeavesAttachments, with FromUpstream, merges leaves without the content that the database lacks. A hub ignores it.
 	LeavesAttachments bool
-	// RequiresFingerprints is that of revtree.Options.
-	RequiresFingerprints bool
-	// FromOldDevice and FromOldServer are residency.Link.IsOldDevice and IsOldServer.
-	FromOldDevice, FromOldServer bool
-	// FromDepot and FromHub are residency.Link.IsSenderDepot and IsSenderHub. FromHub counts only with TierHub.
+	// RequiresFingerprints tells that the caller handles revtree.ErrFingerprintsOmitted. MayCloseGaps tells that
+	// the sender is a server, which may have the fingerprints that earlier senders lacked.
+	RequiresFingerprints, MayCloseGaps bool
+	// FromDepot and FromHub give the role that the sender states.
 	FromDepot, FromHub bool
-	// FromTablet is residency.Link.IsSenderTablet.
-	FromTablet bool
 	// Unobtainable lists content for which an upstream or DownloadForClient has answered ErrAbsentInFleet. It gets a missing marker.
 	Unobtainable []SoughtAttachment
 	// IsAbsenceUnconfirmed is set if one of those answers was ErrAbsenceUnconfirmed.

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"github.com/portmere/coppice/internal/shard"
 )
 
 // An unconfirmedQueue holds the hidden documents whose removal one upstream epoch has not confirmed.
@@ -15,6 +17,13 @@ type unconfirmedQueue struct {
 	// order may list ids that have left members.
 	order   []string
 	members map[string]bool
+}
+
+// unconfirmedQueues has an unconfirmedQueue for each shard, because a gateway has an upstream for each.
+type unconfirmedQueues []unconfirmedQueue
+
+func (queues unconfirmedQueues) findQueue(id string) *unconfirmedQueue {
+	return &queues[shard.ComputeIndex(id, len(queues))]
 }
 
 func (q *unconfirmedQueue) add(id string, epoch uint64) {
@@ -42,8 +51,40 @@ func (q *unconfirmedQueue) contains(id string, epoch uint64) bool {
 }
 
 // ProbeUnconfirmedRemoval makes the oldest hidden document due. It rejoins the queue at the end if its removal is still unconfirmed.
-func (d *Database) ProbeUnconfirmedRemoval() {
-	q := &d.refetches.unconfirmed
+func (h *Handle) ProbeUnconfirmedRemoval() { h.getUnconfirmedQueue().releaseOldest() }
+
+func (h *Handle) getUnconfirmedQueue() *unconfirmedQueue {
+	return &h.database.refetches.unconfirmed[max(0, slices.Index(h.database.partitioning.heldShards, h.shard))]
+}
+
+// confirmingUpstreamKey holds the argument of NoteConfirmingUpstream.
+const confirmingUpstreamKey = "link/confirming-upstream"
+
+// NoteConfirmingUpstream takes the name of an upstream that has confirmed a removal. A failure only delays drops.
+func (d *Database) NoteConfirmingUpstream(name string) {
+	if !d.refetches.retained.isEmpty() {
+		_ = d.PutMetadataLazily(MetadataEntry{Key: confirmingUpstreamKey, Value: []byte(name)})
+	}
+}
+
+// ProbeRetainedDocument is ProbeUnconfirmedRemoval for the documents that await a backup. It asks no other depot than that
+// of NoteConfirmingUpstream, because one that lacks the reassignment would answer with a state, which shows the document again.
+func (d *Database) ProbeRetainedDocument(upstream string, isHub bool) {
+	if d.refetches.retained.isEmpty() {
+		return
+	}
+	if confirming, _ := d.GetMetadata(confirmingUpstreamKey); isHub || string(confirming) == upstream {
+		d.refetches.retained.releaseOldest()
+	}
+}
+
+func (q *unconfirmedQueue) isEmpty() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.members) == 0
+}
+
+func (q *unconfirmedQueue) releaseOldest() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	index := slices.IndexFunc(q.order, func(id string) bool { return q.members[id] })
@@ -56,8 +97,24 @@ func (d *Database) ProbeUnconfirmedRemoval() {
 }
 
 // ReleaseUnconfirmedRemovals makes every hidden document due once more, and returns how many were not.
-func (d *Database) ReleaseUnconfirmedRemovals() int {
-	q := &d.refetches.unconfirmed
+func (h *Handle) ReleaseUnconfirmedRemovals() int { return h.getUnconfirmedQueue().releaseAll() }
+
+// ReleaseRetainedDocuments is ReleaseUnconfirmedRemovals for the documents that await a backup of the only hub.
+func (d *Database) ReleaseRetainedDocuments() int { return d.refetches.retained.releaseAll() }
+
+// CountRetainedDocuments returns the number of hidden documents that await a backup of the only hub.
+func (d *Database) CountRetainedDocuments() (count int) {
+	d.refetches.mutex.RLock()
+	defer d.refetches.mutex.RUnlock()
+	for _, marker := range d.refetches.ids {
+		if marker.retainedAt != 0 {
+			count++
+		}
+	}
+	return count
+}
+
+func (q *unconfirmedQueue) releaseAll() int {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	count := len(q.members)

@@ -9,13 +9,16 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/portmere/coppice/internal/store/layout"
+	"github.com/portmere/coppice/internal/store/repair"
 )
 
 // An unrecoveredSet lists the documents that a recovery has ended without: a source holds a state of each
 // that the database has deferred. One such document must not keep all others from being served.
 type unrecoveredSet struct {
 	// BySource is keyed by the index of a source of the link, and has no empty scope.
-	BySource map[int]*damageScope `json:"by_source"`
+	BySource map[int]*repair.DamageScope `json:"by_source"`
+	// Channels has the channel history of the documents for which it is known, by the hash of the id.
+	Channels map[uint64][]string `json:"channels,omitempty"`
 	// HasLostState tells that the database is known to have had a later state of some of them.
 	HasLostState bool `json:"has_lost_state,omitzero"`
 	// Sequence is the highest at which one of them was stored when it was added.
@@ -25,7 +28,7 @@ type unrecoveredSet struct {
 func (s *unrecoveredSet) contains(id string) bool {
 	if s != nil {
 		for _, scope := range s.BySource {
-			if scope.contains(id) {
+			if scope.Contains(id) {
 				return true
 			}
 		}
@@ -35,17 +38,23 @@ func (s *unrecoveredSet) contains(id string) bool {
 
 // replaceSource returns a copy of s, which may be nil, in which source has hashes. It returns nil for an empty set.
 func (s *unrecoveredSet) replaceSource(source int, hashes []uint64) *unrecoveredSet {
-	next := &unrecoveredSet{BySource: map[int]*damageScope{source: {hashes}}}
+	next := &unrecoveredSet{BySource: map[int]*repair.DamageScope{source: {IDHashes: hashes}}}
 	if s != nil {
 		next.HasLostState, next.Sequence = s.HasLostState, s.Sequence
 		maps.Copy(next.BySource, s.BySource)
-		next.BySource[source] = &damageScope{hashes}
+		next.BySource[source] = &repair.DamageScope{IDHashes: hashes}
 	}
 	if len(hashes) == 0 {
 		delete(next.BySource, source)
 	}
 	if len(next.BySource) == 0 {
 		return nil
+	}
+	next.Channels = make(map[uint64][]string)
+	for _, hash := range next.listAllHashes() {
+		if s != nil && s.Channels[hash] != nil {
+			next.Channels[hash] = s.Channels[hash]
+		}
 	}
 	return next
 }
@@ -86,6 +95,11 @@ func (d *Database) AddUnrecovered(source int, ids []string) error {
 		hashes := append(s.Unrecovered.listHashes(source), added...)
 		slices.Sort(hashes)
 		s.Unrecovered = s.Unrecovered.replaceSource(source, slices.Compact(hashes))
+		for _, hash := range added {
+			if channels := d.unmergedChannels.getChannels(hash); channels != nil {
+				s.Unrecovered.Channels[hash] = channels
+			}
+		}
 		s.Unrecovered.HasLostState = s.Unrecovered.HasLostState || hasLostState
 		s.Unrecovered.Sequence = max(s.Unrecovered.Sequence, sequence)
 		return nil
@@ -121,13 +135,21 @@ func (h *Handle) isWithheldAsUnrecovered(id string) bool {
 	return h.withholdsUnrecovered && h.database.settings.Load().Unrecovered.contains(id)
 }
 
-// AnyIDHash, in the argument of SetUpstreamUnrecovered, stands for every id.
-const AnyIDHash uint64 = math.MaxUint64
+// In the argument of SetUpstreamUnrecovered, AnyIDHash stands for every id, and ListingsHash tells that
+// one of the documents may be in the database's channels.
+const (
+	AnyIDHash    uint64 = math.MaxUint64
+	ListingsHash        = AnyIDHash - 1
+)
 
 // ListUnrecoveredHashes returns the sorted hashes of the ids that are awaited from any source.
-func (st *settingsStore) ListUnrecoveredHashes() (hashes []uint64) {
-	if set := st.settings.Load().Unrecovered; set != nil {
-		for _, scope := range set.BySource {
+func (st *settingsStore) ListUnrecoveredHashes() []uint64 {
+	return st.settings.Load().Unrecovered.listAllHashes()
+}
+
+func (s *unrecoveredSet) listAllHashes() (hashes []uint64) {
+	if s != nil {
+		for _, scope := range s.BySource {
 			hashes = append(hashes, scope.IDHashes...)
 		}
 	}

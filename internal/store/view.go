@@ -65,6 +65,19 @@ func (d *Database) readLocked(id string, use func(*reader, *layout.Header) error
 	})
 }
 
+// readLoadable runs use on a durable header of id, for loadState. Only a wide document is locked, so the others wait for no merge.
+func (r *reader) readLoadable(id string, use func(*reader, *layout.Header) error) error {
+	h, err := r.readHeader(id)
+	if err != nil {
+		return err
+	} else if h.Flags&layout.FlagWide != 0 {
+		return r.database.readLocked(id, use)
+	} else if err := r.database.waitForSequence(h.Sequence); err != nil {
+		return err
+	}
+	return use(r, &h)
+}
+
 // View calls visit with the document id, or returns ErrNotFound. A deleted document is found.
 func (h *Handle) View(id string, visit func(*Document) error) error {
 	return h.viewOne(id, viewAll, visit)
@@ -195,7 +208,7 @@ func (h *Handle) DiffRevisions(requests []RevisionsRequest) ([]RevisionsDiff, er
 			request := &requests[index]
 			if !h.canRead(pointer) {
 				diffs[index].Missing = slices.Clone(request.Revisions)
-				h.recordOffer(request, request.Revisions, pointer.IsHeld())
+				h.recordOffer(request, request.Revisions)
 				return nil
 			}
 			if h.database.refetches.contains(request.ID) {
@@ -223,12 +236,16 @@ func (h *Handle) DiffRevisions(requests []RevisionsRequest) ([]RevisionsDiff, er
 			return nil, err
 		}
 	}
-	return diffs, h.viewMany(pendingIDs, viewRevisions, func(pendingIndex int, d *Document) (err error) {
+	err = h.viewMany(pendingIDs, viewRevisions, func(pendingIndex int, d *Document) (err error) {
 		index := pendingIndexes[pendingIndex]
 		diffs[index], err = diffRevisions(d, requests[index].Revisions)
-		h.recordOffer(&requests[index], diffs[index].Missing, precedesWinnerPath(d, diffs[index].Missing))
+		h.recordOffer(&requests[index], diffs[index].Missing)
 		return err
 	})
+	if err == nil {
+		h.storeSplitOffers(requests, diffs)
+	}
+	return diffs, err
 }
 
 // diffRevisions reports every revision as missing if d is nil, and with an error.
@@ -301,8 +318,8 @@ func (h *Handle) OpenAttachment(id string, sha [32]byte) (*blob.Reader, error) {
 	h.database.onDemand.uses.recordUse(sha)
 	content, err := h.database.blobs.Open(sha)
 	if isLost(err) {
-		if h.database.isContentMissing(id, sha) {
-			return nil, ErrContentMissing
+		if h.database.IsContentMissing(id, sha) {
+			return nil, h.database.read(func(r *reader) error { return r.explainMissingMarker(id, sha) })
 		} else if length, err := h.database.findUpstreamMarker(sha, id); err != nil {
 			return nil, err
 		} else if length >= 0 {

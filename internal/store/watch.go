@@ -36,12 +36,22 @@ func (d *Database) Watch(channels []string) *Watcher {
 	return d.feed.watchers.add(channels, false, func() {})
 }
 
+// OnChange calls callback, which must not block, for each durable change that Watch would report, until stop is called.
+func (d *Database) OnChange(channels []string, callback func()) (stop func()) {
+	w := &Watcher{onSignal: callback}
+	return d.feed.watchers.register(w, channels, false).Close
+}
+
 func (r *watcherRegistry) add(channels []string, hasQueue bool, onSignal func()) *Watcher {
+	signals := make(chan struct{}, 1)
+	return r.register(&Watcher{C: signals, signals: signals, onSignal: onSignal}, channels, hasQueue)
+}
+
+func (r *watcherRegistry) register(w *Watcher, channels []string, hasQueue bool) *Watcher {
 	if channels == nil {
 		channels = []string{""}
 	}
-	signals := make(chan struct{}, 1)
-	w := &Watcher{C: signals, signals: signals, channels: slices.Sorted(slices.Values(channels)), registry: r, onSignal: onSignal}
+	w.channels, w.registry = slices.Sorted(slices.Values(channels)), r
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if hasQueue {
@@ -122,6 +132,9 @@ func (r *watcherRegistry) notify(changes []layout.ChannelList, lastSequence uint
 			case w.signals <- struct{}{}:
 				w.onSignal()
 			default:
+				if w.signals == nil {
+					w.onSignal()
+				}
 			}
 		}
 	}

@@ -158,7 +158,7 @@ func TestFailedTransactionDiscardsCachedState(t *testing.T) {
 	edit := newEdit("wide", f.getLeaves("wide")[0], "lost", "crew")
 	require.ErrorIs(t, f.db.update([]string{"wide"}, new(durabilityPoint), func(tx *transaction) error {
 		require.NoError(t, tx.load(tx.byID["wide"]))
-		_, err := f.applyEdit(tx, tx.byID["wide"], &edit)
+		_, err := f.applyRoutedEdit(tx, tx.byID["wide"], &edit)
 		require.NoError(t, err)
 		return errAborted
 	}), errAborted)
@@ -166,12 +166,12 @@ func TestFailedTransactionDiscardsCachedState(t *testing.T) {
 }
 
 func TestDamagedWidePartIsRepairedFromPeer(t *testing.T) {
-	for _, part := range []byte{partBody, partLeaf} {
+	for _, part := range []byte{layout.PartBody, layout.PartLeaf} {
 		for _, isDeleted := range []bool{false, true} {
 			source, f := newFixture(t), newFixture(t)
 			source.addBranches("wide", 30)
 			copyWideDocument(t, source, f, "wide")
-			key := appendPartRevision(f.db.space.AppendWidePrefix(nil, "wide"), part, f.getLeaves("wide")[3])
+			key := layout.AppendPartRevision(f.db.space.AppendWidePrefix(nil, "wide"), part, f.getLeaves("wide")[3])
 			require.NoError(t, f.db.commitDurably(func(batch kv.Batch) {
 				batch.Set(key, bytes.Repeat([]byte{1}, 40))
 				if isDeleted {

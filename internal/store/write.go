@@ -8,21 +8,24 @@ import (
 	"strings"
 
 	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/revhistory"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/routing"
 )
 
 // Write applies edits in the order of orderEdits, and returns once they are durable. Ids may repeat.
 // Each edit succeeds or fails alone. After an overall error, any prefix of that order may be stored.
-// A replicated edit that the write rules refuse may become a pendingRevision.
 func (h *Handle) Write(edits []Edit) ([]WriteResult, error) {
 	var point durabilityPoint
-	results, err := h.applyEdits(edits, h.database.feed.appliedSequence.Load(), &point)
+	h.attachOffers(edits)
+	results, err := h.applyEdits(edits, &point)
 	if err == nil {
-		h.database.reviewPendingRevisions(len(edits), func(index int) string { return edits[index].ID })
 		err = h.database.waitForEdits(point)
+	} else if point.commitIndex != 0 && h.database.engine.Failure.Err() != nil {
+		err = markUncertainWrite(err) // The fsync of another caller has failed after the commit.
 	}
 	if err == nil {
-		err = h.deferRefusedEdits(edits, results)
+		err = h.holdRefusedEdits(edits, results)
 	}
 	if err != nil {
 		return nil, err
@@ -30,65 +33,43 @@ func (h *Handle) Write(edits []Edit) ([]WriteResult, error) {
 	return results, nil
 }
 
-// applyEdits is Write without the wait and without pending revisions. startSequence is that of applyRoutedEdit.
-func (h *Handle) applyEdits(edits []Edit, startSequence uint64, point *durabilityPoint) ([]WriteResult, error) {
-	results := make([]WriteResult, len(edits))
-	if err := h.applyEditsInOrder(edits, orderEdits(edits), results, startSequence, point); err != nil {
-		return nil, err
-	}
-	adopted, proofs, err := h.adoptRefusedEdits(edits, results, point)
-	if err == nil && len(adopted) > 0 {
-		err = h.withHolderProofs(proofs).applyEditsInOrder(edits, adopted, results, h.database.feed.appliedSequence.Load(), point)
-	}
-	return results, err
-}
-
-func (h *Handle) applyEditsInOrder(edits []Edit, order []int, results []WriteResult, startSequence uint64, point *durabilityPoint) error {
-	refusedWinners, failedWinners := refusedLeaves{}, FailedWinners{}
-	return h.database.updateInBatches(len(order), point,
+// applyEdits is Write without the wait.
+func (h *Handle) applyEdits(edits []Edit, point *durabilityPoint) ([]WriteResult, error) {
+	results, order, failedWinners := make([]WriteResult, len(edits)), orderEdits(edits), FailedWinners{}
+	return results, h.database.updateInBatches(len(order), point,
 		func(position int) (string, int) { return edits[order[position]].ID, len(edits[order[position]].Body) },
 		func(t *transaction, position int) (loadError error) {
 			edit, result := &edits[order[position]], &results[order[position]]
 			c := t.byID[edit.ID]
-			applyWith := func(h *Handle) (err error) {
-				if err := cmp.Or(h.checkWrite(c), h.checkStaleEdit(c, edit)); err != nil {
-					return err
-				}
-				if loadError = t.loadForEdit(c, edit); loadError != nil {
-					return nil
-				}
-				isSalvaged := false
-				if edit.Path != nil {
-					if isSalvaged, loadError = t.salvageLeaves(c, nil); loadError != nil {
-						return nil
-					}
-				}
-				switch err = cmp.Or(t.checkLocalIndexEdit(c, edit), failedWinners.checkLastLeaf(c.state, edit)); {
-				case err != nil:
-				case edit.Routing != nil && edit.Path != nil && h.trustsLeaves():
-					result.Revision, err = h.applyImportedEdit(t, c, edit)
-				default:
-					result.Revision, err = h.applyRoutedEdit(t, c, edit, startSequence)
-				}
-				if isSalvaged && err == nil {
-					t.noteOwnEdit(c, revtree.Result{Changed: true})
-				}
-				return err
+			if edit.Path == nil {
+				result.Err = h.checkWrite(c)
 			}
-			switch {
-			case edit.Path == nil:
-				result.Err = applyWith(h)
-			case len(refusedWinners.listAwaited(edit)) > 0:
-				result.Err = errWinnerRefused
-			default:
-				if result.Err = h.tryFormerAccess(applyWith); errors.Is(result.Err, ErrForbidden) && h.mayBecomeAllowed(edit) {
-					refusedWinners.addEdit(edit)
-				} else if result.Err != nil && !edit.Deleted && len(edit.Path) > 0 {
-					failedWinners.AddFailure(edit.ID, edit.Path[0], result.Err)
-				}
+			if result.Err = cmp.Or(result.Err, h.checkStaleEdit(c, edit)); result.Err == nil {
+				*result, loadError = h.loadAndApplyEdit(t, c, edit, failedWinners)
+			}
+			if result.Err != nil && !edit.Deleted && len(edit.Path) > 0 {
+				failedWinners.AddFailure(edit.ID, edit.Path[0], result.Err)
 			}
 			return loadError
 		})
+}
+
+// loadAndApplyEdit returns an error only if the transaction must fail.
+func (h *Handle) loadAndApplyEdit(t *transaction, c *change, edit *Edit, failedWinners FailedWinners) (result WriteResult, err error) {
+	isSalvaged := false
+	if err = t.loadForEdit(c, edit); err == nil && edit.Path != nil {
+		isSalvaged, err = t.salvageLeaves(c, nil)
+	}
+	if err != nil {
+		return result, err
+	}
+	if result.Err = cmp.Or(t.checkLocalIndexEdit(c, edit), failedWinners.checkLastLeaf(c.state, edit)); result.Err == nil {
+		result.Revision, result.Err = h.applyRoutedEdit(t, c, edit)
+	}
+	if isSalvaged && result.Err == nil {
+		t.noteOwnEdit(c, revtree.Result{Changed: true})
+	}
+	return result, nil
 }
 
 // orderEdits returns the indexes of edits in their given order, except that the replicated tombstones of a document
@@ -114,10 +95,14 @@ func orderEdits(edits []Edit) []int {
 	return order
 }
 
-// waitForEdits is waitForPoint for a client's edits. They may already be in the log, so it never
-// returns ErrDiskFull, which tells the client that they were refused.
+// waitForEdits is waitForPoint for a client's edits.
 func (d *Database) waitForEdits(point durabilityPoint) error {
-	err := d.waitForPoint(point)
+	return markUncertainWrite(d.waitForPoint(point))
+}
+
+// markUncertainWrite converts the error of edits that may already be in the log. It never
+// returns ErrDiskFull, which tells the client that they were refused.
+func markUncertainWrite(err error) error {
 	if errors.Is(err, ErrDiskFull) {
 		return fmt.Errorf("%w: the write may or may not be stored: %s", ErrUnavailable, err.Error())
 	}
@@ -125,6 +110,7 @@ func (d *Database) waitForEdits(point durabilityPoint) error {
 }
 
 // Resolve atomically extends edit.Parent with edit and deletes every other live leaf of id.
+// With history, the ids show that those leaves are parents of the result; see revhistory.MarkRevisionID.
 // It returns ErrConflict unless the live leaves are exactly expectedLiveLeaves, and ErrUnseenDeletion
 // if the document has a delete conflict and a tombstone that edit does not override.
 func (h *Handle) Resolve(id string, expectedLiveLeaves []revtree.RevisionID, edit Edit) (revtree.RevisionID, error) {
@@ -157,24 +143,29 @@ func (h *Handle) Resolve(id string, expectedLiveLeaves []revtree.RevisionID, edi
 		if err := checkTombstonesOverridden(c.state, &edit); err != nil {
 			return err
 		}
-		err := cmp.Or(t.checkForwardedEdit(c, &edit), t.checkLocalIndexEdit(c, &edit))
+		err := t.checkLocalIndexEdit(c, &edit)
 		if err != nil {
 			return err
 		}
-		write := h.beginWrite(c, &edit)
-		revision, err = h.applyEdit(t, c, &edit)
-		for index := 0; index < len(expected) && err == nil; index++ {
-			if expected[index] != edit.Parent {
-				_, err = h.applyEdit(t, c, &Edit{Parent: expected[index], Deleted: true})
-			}
+		losers := slices.DeleteFunc(slices.Clone(expected), func(leaf revtree.RevisionID) bool { return leaf == edit.Parent })
+		if t.keepsHistory && !edit.Deleted {
+			edit.mergedLosers = losers
 		}
-		if err == nil {
-			write.FinishResolution(c.state, revision)
-			h.withholdUnconfirmedChannels(c, &write, nil)
+		revision, err = h.applyEdit(t, c, &edit, func(added *revtree.Leaf) (routing.State, error) {
+			write := describeWrite(c, &edit, added)
+			write.IsResolution, write.LeavesNoLiveLeaf = true, edit.Deleted
+			return h.routeWrite(c, &edit, write)
+		})
+		keepRouting := func(*revtree.Leaf) (routing.State, error) { return c.state.Routing(), nil }
+		for index := 0; index < len(losers) && err == nil; index++ {
+			tombstone := Edit{Parent: losers[index], Deleted: true}
+			if len(edit.mergedLosers) > 0 {
+				tombstone.Body = revhistory.BuildTombstone(losers[index], revision).Body
+			}
+			_, err = h.applyEdit(t, c, &tombstone, keepRouting)
 		}
 		return err
 	})
-	h.database.reviewPendingRevisions(1, func(int) string { return id })
 	if waitError := h.database.waitForEdits(point); waitError != nil {
 		err = waitError
 	}
@@ -203,8 +194,28 @@ func hasLiveLeaves(state *revtree.State, distinctRevisions []revtree.RevisionID)
 	})
 }
 
-// applyEdit applies edit to the loaded document c. An error leaves c unchanged.
-func (h *Handle) applyEdit(t *transaction, c *change, edit *Edit) (revtree.RevisionID, error) {
+// applyEdit applies edit to the loaded document c, with the routing state that route returns. An error leaves c unchanged.
+func (h *Handle) applyEdit(t *transaction, c *change, edit *Edit, route editRouter) (revtree.RevisionID, error) {
+	// The clients of a server must not read the hidden leaves.
+	staysHidden := c.isHidden && !t.database.isTablet()
+	var next routing.State
+	previousLeafSum := h.sumAuthorLeaves(c)
+	revision, err := h.applyEditToTree(t, c, edit, func(added []*revtree.Leaf) (err error) {
+		next, err = route(cmp.Or(added...))
+		return err
+	})
+	if errors.Is(err, errCovered) {
+		return revision, nil
+	}
+	if err == nil && h.setRouting(c, next, previousLeafSum) {
+		t.noteOwnEdit(c, revtree.Result{Changed: true})
+	}
+	c.isHidden = c.isHidden || staysHidden
+	return revision, err
+}
+
+// applyEditToTree calls admit with the leaves that edit adds, before it changes c.
+func (h *Handle) applyEditToTree(t *transaction, c *change, edit *Edit, admit func(added []*revtree.Leaf) error) (revtree.RevisionID, error) {
 	var none revtree.RevisionID
 	// A replicated edit replaces a corrupt state, as a transfer does. Any other edit needs the lost parent.
 	if c.loadError != nil && edit.Path == nil {
@@ -218,10 +229,25 @@ func (h *Handle) applyEdit(t *transaction, c *change, edit *Edit) (revtree.Revis
 		leaf.Body = []byte("{}")
 	}
 	admitter := h.newLeafAdmitter(t, c, writeLimitFactor)
-	options := admitter.buildOptions(func(added []*revtree.Leaf) error { return admitter.admitWrittenLeaves(added, edit) })
+	options := admitter.buildOptions(func(added []*revtree.Leaf) error {
+		if err := admit(added); err != nil {
+			return err
+		}
+		return admitter.admitWrittenLeaves(added, edit)
+	})
 	defer admitter.chargeGrowth()
+	defer admitter.markLostStubs()
 	if edit.Path != nil {
-		return edit.Path[0], t.addPath(c, edit, leaf, options)
+		err := t.addPath(c, edit, leaf, options)
+		if errors.Is(err, ErrMissingAttachment) && len(edit.AttachmentStubs) > 0 {
+			// A refusal comes first: it tells an outsider nothing about the stubs, and a hub may have their sources.
+			leaf.ID = edit.Path[0]
+			err = cmp.Or(admit([]*revtree.Leaf{&leaf}), err)
+		}
+		if err == nil {
+			c.history.noteStockUpload(h)
+		}
+		return edit.Path[0], err
 	}
 
 	parent, err := c.resolveParent(edit.Parent)
@@ -238,10 +264,14 @@ func (h *Handle) applyEdit(t *transaction, c *change, edit *Edit) (revtree.Revis
 		return none, err
 	}
 	leaf.ID = document.ComputeRevisionID(parentID, leaf.Deleted, leaf.Body, leaf.Attachments)
+	if len(edit.mergedLosers) > 0 {
+		leaf.ID = revhistory.MarkRevisionID(leaf.ID, revhistory.ManualMerge, edit.mergedLosers)
+	}
 	if leaf.ID, err = c.addLeaf(parentID, leaf, options); err != nil {
 		return none, err
 	}
 	t.noteOwnEdit(c, revtree.Result{Changed: true})
+	c.history.noteWrite(h.access.Name, leaf.ID, parentID)
 	return leaf.ID, nil
 }
 
@@ -311,6 +341,10 @@ func buildAttachments(edit *Edit, generation uint64, ancestors, leaves []*revtre
 		attachment, found := FindStub(stub, ancestors)
 		if !found && stub.MD5 != [16]byte{} {
 			attachment, found = FindStub(stub, leaves)
+		}
+		if !found && stub.Lost != nil {
+			attachment, found = *stub.Lost, true
+			attachment.RequiresProof, attachment.RevisionPosition = true, min(cmp.Or(attachment.RevisionPosition, generation), generation)
 		}
 		if !found {
 			return nil, fmt.Errorf("%w: no stored attachment matches the stub %q", ErrMissingAttachment, stub.Name)

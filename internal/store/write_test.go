@@ -177,10 +177,10 @@ func TestResolve(t *testing.T) {
 	f.addBranch("a", []string{"x"}, "2-b", "1-a")
 	f.addBranch("a", []string{"y"}, "2-c", "1-a")
 	f.addBranch("a", []string{"y"}, "2-d", "1-a")
-	for _, channel := range []string{"", "x", "y"} {
+	for channel, expected := range map[string][]string{"": {"a"}, "x": nil, "y": {"a"}} {
 		conflicts, err := f.ListConflicts(channel, "", 10)
 		require.NoError(t, err)
-		requireEqual(t, "conflicts in "+channel, getIDs(conflicts), []string{"a"})
+		requireEqual(t, "conflicts in "+channel, getIDs(conflicts), expected)
 	}
 	leaves := f.getLeaves("a")
 	edit := newEdit("a", leaves[2], "merged", "x")

@@ -241,7 +241,9 @@ func TestDetachedRestoreDoesNotSync(t *testing.T) {
 	runOnNode(t, peer, 3, "get", database, "experiment")
 
 	// The peer dials the copy when it starts, and must not take the refusal for one of its credential.
-	require.NoError(t, peer.Restart(t.Context()))
+	require.NoError(t, peer.Stop(t.Context()))
+	launchWithoutWitness(t, peer)
+	runOnNode(t, peer, 0, "override-recovery", database)
 	expectText(t, getResponseText(t, peer, "/_up"), `"ok"`)
 	if response, err := copied.Client().Do(t.Context(), http.MethodPost, "/_renew", "", nil); err == nil {
 		response.Body.Close()

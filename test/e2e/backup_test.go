@@ -129,7 +129,7 @@ func TestBackupUnderLoadAndRestore(t *testing.T) {
 	require.NoError(t, hub.Kill())
 	require.NoError(t, os.RemoveAll(hub.Config.Data))
 	runOnNode(t, hub, 0, "restore", backupPath)
-	require.NoError(t, peer.Start(ctx))
+	require.NoError(t, peer.Launch())
 	require.NoError(t, hub.Start(ctx))
 	for _, w := range writers {
 		_, err := hub.Client().GetWinner(ctx, database, w.formatID(len(w.photos)-1))

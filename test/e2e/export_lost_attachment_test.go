@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/portmere/coppice/internal/cluster"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -69,4 +70,33 @@ func TestExportCompletesAfterFindingSeveralDamagedAttachmentsOfOneDocument(t *te
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
 	expectText(t, string(content), `"_id":"order"`)
+}
+
+func TestImportStoresALostAttachmentAsMissing(t *testing.T) {
+	t.Parallel()
+	source, lost, intact := startHub(t), strings.Repeat("lost", 50_000), base64.StdEncoding.EncodeToString([]byte("intact"))
+	line := fmt.Sprintf(`{"_id":"order","status":"open","_attachments":{"intact":{"data":%q},"lost":{"data":%q}}}`, intact, base64.StdEncoding.EncodeToString([]byte(lost)))
+	runOnNode(t, source, 0, "import", database, writeTemporaryFile(t, line))
+	paths, err := filepath.Glob(filepath.Join(source.Config.Data, "blobs", "*", "??", fmt.Sprintf("%x", sha256.Sum256([]byte(lost)))))
+	require.NoError(t, errors.Join(err, os.Remove(paths[0])))
+	exportLine := func(n *cluster.Node, flag string) string {
+		path := filepath.Join(t.TempDir(), "export")
+		runOnNode(t, n, 7, "export", database, path, flag)
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		return string(content)
+	}
+	expected := exportLine(source, "--history=false")
+	expectText(t, expected, intact)
+	for _, flag := range []string{"--history=false", "--history"} {
+		exported := exportLine(source, flag)
+		target := startHub(t)
+		runOnNode(t, target, 0, "import", database, writeTemporaryFile(t, exported))
+		if actual := exportLine(target, "--history=false"); actual != expected {
+			t.Errorf("after export %s, the target has %s, expected %s", flag, actual, expected)
+		}
+		target = startHub(t)
+		runOnNode(t, target, 0, "import", database, writeTemporaryFile(t, strings.Replace(exported, `"open"`, `"done"`, 1)))
+		expectText(t, exportLine(target, flag), `"done"`, intact, `"content_lost":true`)
+	}
 }

@@ -1,12 +1,14 @@
 package e2e
 
 import (
+	"fmt"
 	"net/http"
 	"reflect"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/portmere/coppice/internal/cluster"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -27,15 +29,6 @@ func TestImportOfAHistoryKeepsTheRouting(t *testing.T) {
 			require.NoError(t, hub.Client().DoJSON(t.Context(), http.MethodPut, "/orders/"+id+"?new_edits=false", []byte(formatRevisionLine(id, revision[0], revision[1])), nil))
 		}
 	}
-	type routing struct {
-		Channels       []string `json:"channels"`
-		History        []string `json:"channel_history"`
-		DeleteConflict bool     `json:"delete_conflict"`
-	}
-	readRouting := func(name, id string) (r routing) {
-		require.NoError(t, hub.Client().DoJSON(t.Context(), http.MethodGet, "/"+name+"/_tree/"+id, nil, &r))
-		return r
-	}
 	exported := strings.Replace(runOnNode(t, hub, 0, "export", database, "--history"), `"channels":["crew-8"]`, `"channels":["crew-9"]`, 1)
 	lines := strings.Split(exported, "\n")
 	slices.Reverse(lines)
@@ -45,29 +38,34 @@ func TestImportOfAHistoryKeepsTheRouting(t *testing.T) {
 			runCLI(t, 0, input, "import", name, "--config", hub.ConfigPath())
 		}
 		for id := range revisionsByID {
-			expected := readRouting(database, id)
+			expected := readRouting(t, hub, database, id)
 			if id == "moved-in-the-file" {
-				expected = routing{Channels: []string{"crew-9"}, History: []string{"crew-8", "crew-9"}}
+				expected = treeRouting{Channels: []string{"crew-9"}, History: []string{"crew-8", "crew-9"}}
 			}
-			if actual := readRouting(name, id); !reflect.DeepEqual(actual, expected) {
+			if actual := readRouting(t, hub, name, id); !reflect.DeepEqual(actual, expected) {
 				t.Errorf("%s: the routing of %q is %+v, expected %+v", name, id, actual, expected)
 			}
 		}
 	}
 }
 
-func TestImportByAUserRefusesRoutingThatItWouldDrop(t *testing.T) {
+func TestImportByAUserKeepsTheRoutingOrIsRefused(t *testing.T) {
 	t.Parallel()
 	hub := startHub(t)
 	const first, second = `"channels":["crew-1"]`, `"channels":["crew-2"]`
 	for _, revision := range [][3]string{
 		{"plain", "a", first}, {"plain", "ba", first},
-		{"moved", "a", first}, {"moved", "ba", second}, {"moved", "dca", first},
+		{"requested", "a", first}, {"requested", "ba", second}, {"requested", "dca", first},
+		{"dispatched", "a", first},
 		{"deleted", "a", first}, {"deleted", "ba", `"_deleted":true`},
 	} {
 		line := formatRevisionLine(revision[0], revision[1], revision[2])
 		require.NoError(t, hub.Client().DoJSON(t.Context(), http.MethodPut, "/orders/"+revision[0]+"?new_edits=false", []byte(line), nil))
 	}
+	var dispatched map[string]any
+	require.NoError(t, hub.Client().DoJSON(t.Context(), http.MethodGet, "/orders/dispatched", nil, &dispatched))
+	move := fmt.Sprintf(`{"_rev":%q,%s}`, dispatched["_rev"], second)
+	require.NoError(t, hub.Client().DoJSON(t.Context(), http.MethodPut, "/orders/dispatched", []byte(move), nil))
 	runOnNode(t, hub, 0, "create", "copy")
 	const grant = `{"read":["*"],"write":["*"]}`
 	user := []byte(`{"password":"password1","grants":{"orders":` + grant + `,"copy":` + grant + `}}`)
@@ -77,13 +75,27 @@ func TestImportByAUserRefusesRoutingThatItWouldDrop(t *testing.T) {
 		return runOnNode(t, hub, expectedExitCode, "import", name, writeTemporaryFile(t, exported),
 			"--admin-user", "dispatcher", "--admin-password-file", writeTemporaryFile(t, "password1"))
 	}
-	output := importAsUser("copy", 5)
-	expectText(t, output, `"moved": forbidden`, `"deleted": forbidden`, "administrator", "3 documents were refused")
-	if strings.Contains(output, "30 days") {
-		t.Errorf("a refused line has become a pending revision: %s", output)
+	// Only a hub may take the number of a hub's move.
+	expectText(t, importAsUser("copy", 5), `"dispatched": forbidden`, "administrator")
+	if stored := runOnNode(t, hub, 0, "export", "copy", "--history"); strings.Contains(stored, `"dispatched"`) {
+		t.Errorf("the import has stored the refused document: %s", stored)
 	}
-	if stored := runOnNode(t, hub, 0, "export", "copy", "--history"); strings.Count(stored, `"_id"`) != 1 || !strings.Contains(stored, `"plain"`) {
-		t.Errorf("the import has stored %s, expected only the document plain", stored)
+	for _, id := range []string{"plain", "requested", "deleted"} {
+		if actual, expected := readRouting(t, hub, "copy", id), readRouting(t, hub, database, id); !reflect.DeepEqual(actual, expected) {
+			t.Errorf("the routing of %q is %+v, expected %+v", id, actual, expected)
+		}
 	}
 	importAsUser(database, 0) // The source already has the routing.
+}
+
+type treeRouting struct {
+	Channels       []string `json:"channels"`
+	History        []string `json:"channel_history"`
+	DeleteConflict bool     `json:"delete_conflict"`
+}
+
+func readRouting(t *testing.T, hub *cluster.Node, name, id string) (routing treeRouting) {
+	t.Helper()
+	require.NoError(t, hub.Client().DoJSON(t.Context(), http.MethodGet, "/"+name+"/_tree/"+id, nil, &routing))
+	return routing
 }

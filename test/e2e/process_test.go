@@ -30,7 +30,7 @@ func TestDemoVerifiesItsFleet(t *testing.T) {
 	if result.NodeCount != 7 || len(result.Conflicts) != 2 {
 		t.Errorf("result = %+v, expected 7 nodes and 2 conflicts", result)
 	}
-	expectText(t, stderr, "3 of 3 caught up", "crew-2-valve  winner 900-")
+	expectText(t, stderr, "3 of 3 caught up", "crew-2-valve  winner 900-", `It merged itself. The tablet has due "Friday" and result "pass"`, "crew-1-valve needs a person")
 }
 
 func TestClusterStopsItsNodes(t *testing.T) {

@@ -59,7 +59,8 @@ func TestCommandsUseTheStoredRole(t *testing.T) {
 	}
 	require.NoError(t, s.Close())
 
-	require.NoError(t, hub.Start(t.Context()))
+	launchWithoutWitness(t, hub)
+	runOnNode(t, hub, 0, "override-recovery", database)
 	runCLI(t, 0, "", "sync", database, "--data", directory, "--name", "restored")
 	clustertest.WaitUntil(t, func() error { return requireText(runOnNode(t, hub, 0, "devices", database), `(?m)^restored +depot`) })
 

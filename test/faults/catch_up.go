@@ -20,9 +20,9 @@ const (
 // runCatchUpRound takes every tablet offline, and returns each to any one of its upstreams. One
 // fault then interrupts the catch-ups. The fleet is repaired before and afterwards.
 func (f *injector) runCatchUpRound(ctx context.Context) error {
-	random, tablets := f.catchUpRandom, f.load.admins[serverCount:]
+	random, tablets := f.catchUpRandom, f.load.admins[f.serverCount:]
 	f.recordFault("the tablets go offline")
-	f.setLinks(proxy.Reset, func(p *proxy.Proxy) bool { return slices.Index(NodeNames, p.ClientName) >= serverCount })
+	f.setLinks(proxy.Reset, func(p *proxy.Proxy) bool { return f.findIndex(p.ClientName) >= f.serverCount })
 	sleep(ctx, offlineDuration)
 	syncContext, cancelSyncs := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancelSyncs()
@@ -53,9 +53,9 @@ func (f *injector) interruptCatchUp(link *proxy.Proxy) error {
 		link.SetState(proxy.Reset)
 		return nil
 	case 1:
-		n = f.nodes[slices.Index(NodeNames, link.ClientName)]
+		n = f.nodes[f.findIndex(link.ClientName)]
 	default:
-		n = f.nodes[slices.Index(NodeNames, link.ServerName)]
+		n = f.nodes[f.findIndex(link.ServerName)]
 	}
 	f.recordFault("kill -9 and start %s", n.Name)
 	return errors.Join(n.Kill(), n.Launch())

@@ -13,6 +13,8 @@ import (
 
 	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/internal/cluster"
+	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/test/faults/history"
 )
 
@@ -34,6 +36,16 @@ func (c *caller) getSyncStatus(ctx context.Context) (status syncStatus, err erro
 	return status, c.client.DoJSON(ctx, http.MethodGet, client.JoinPath(database, "_sync_status"), nil, &status)
 }
 
+// checkHoldsNoShard requires the only reason for which a hub of a sharded fleet may have no sync status.
+func (c *caller) checkHoldsNoShard(ctx context.Context) error {
+	var replicas []node.ReplicaStatus
+	err := c.client.DoJSON(ctx, http.MethodGet, node.ReplicasPath, nil, &replicas)
+	if err == nil && len(replicas) > 0 {
+		err = fmt.Errorf("%s answers 404 for its sync status, but holds the replicas %+v", c.node.ProcessName, replicas)
+	}
+	return err
+}
+
 // SyncFleet runs a successful sync on every node, from the tablets to the hubs. Afterwards the fleet
 // tolerates another disk loss.
 func (l *Load) SyncFleet(ctx context.Context) error {
@@ -42,6 +54,7 @@ func (l *Load) SyncFleet(ctx context.Context) error {
 		err := cluster.WaitUntil(ctx, func() error {
 			err := admin.runSync(ctx)
 			if err != nil {
+				l.releaseLostMoves(ctx)
 				refusedSince = admin.recordRefusals(ctx, refusedSince)
 			}
 			return err
@@ -87,6 +100,7 @@ func (l *Load) WaitForConvergence(ctx context.Context) error {
 				return err
 			}
 		}
+		l.releaseLostMoves(ctx)
 		sleep(ctx, time.Second)
 	}
 }
@@ -120,7 +134,9 @@ func (l *Load) compareNodes(ctx context.Context, isFinal bool) error {
 
 func (l *Load) readNode(ctx context.Context, admin *caller, leaves *[totalDocumentCount][]history.Leaf, feedSequence *string, isFinal bool) error {
 	status, statusError := admin.getSyncStatus(ctx)
-	if statusError == nil && !status.CaughtUp {
+	if admin.regionHubs != nil && remote.GetStatusCode(statusError) == http.StatusNotFound {
+		statusError = admin.checkHoldsNoShard(ctx)
+	} else if statusError == nil && !status.CaughtUp {
 		statusError = fmt.Errorf("%s is not caught up: %+v", admin.node.Name, status)
 	}
 	for index := range totalDocumentCount {

@@ -23,6 +23,7 @@ var (
 	thinkTime       = flag.Duration("think-time", 20*time.Millisecond, "mean interval between the steps of one client")
 	outputDirectory = flag.String("output-directory", "", "receives the record and the nodes' logs")
 	previousBinary  = flag.String("previous-binary", "", "executable of an earlier release")
+	isSharded       = flag.Bool("sharded", false, "run TestPromisesUnderFaults on a sharded fleet")
 	previousNodes   = flag.String("previous-nodes", "", "comma-separated names of the nodes that run -previous-binary")
 )
 
@@ -47,6 +48,7 @@ func newOptions(t *testing.T) Options {
 func TestPromisesUnderFaults(t *testing.T) {
 	t.Parallel()
 	options := newOptions(t)
+	options.IsSharded = *isSharded
 	record, err := RunLocal(t.Context(), options)
 	if record == nil {
 		t.Fatal(err)
@@ -58,12 +60,21 @@ func TestPromisesUnderFaults(t *testing.T) {
 	t.Logf("seed %d:\n%v", *seed, report)
 	if len(report.Violations) > 0 {
 		t.Errorf("seed %d: %d violations", *seed, len(report.Violations))
+		for _, operation := range record.Operations {
+			if operation.Document == report.Violations[0].Document && operation.Revision != "" && len(operation.Edits) > 0 {
+				edit := operation.Edits[0]
+				t.Logf("%v: %s %s wrote %.10s on %.10s in %v", operation.Start, operation.Node, operation.Credential, operation.Revision, edit.Parent, edit.ListChannels())
+			}
+		}
 	}
 	requiredCounts := []string{
 		history.CountAcknowledgedWrites, history.CountRefusedStaleWrites, history.CountConflictReads,
 		history.CountPrunedReads, history.CountAttachments, history.CountDrops,
 	}
 	requiredCounts = append(requiredCounts, history.CountFormerHolderReads, history.CountHeldReassignments)
+	if *previousBinary == "" { // An earlier release confirms no quorum.
+		requiredCounts = append(requiredCounts, history.CountReplicatedWrites)
+	}
 	for _, name := range requiredCounts {
 		if report.Counts[name] == 0 {
 			t.Errorf("the run had no %s", name)
@@ -88,10 +99,12 @@ func TestEditAfterLostReassignmentConverges(t *testing.T) {
 		formerCrewIndex int
 		// route lists the nodes that receive the move, from the server that makes it to the tablet that edits.
 		route []string
+		// needsRelease is set if no server has the move afterwards.
+		needsRelease bool
 	}{
-		"hub, through a depot": {2, []string{"hub-1", "depot-1", "tablet-1"}},
-		"hub, directly":        {2, []string{"hub-1", "tablet-1"}},
-		"depot":                {1, []string{"depot-1", "tablet-1"}},
+		"hub, through a depot": {2, []string{"hub-1", "depot-1", "tablet-1"}, false},
+		"hub, directly":        {2, []string{"hub-1", "tablet-1"}, true},
+		"depot":                {1, []string{"depot-1", "tablet-1"}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 2*recoveryTimeout)
@@ -122,6 +135,9 @@ func TestEditAfterLostReassignmentConverges(t *testing.T) {
 			requireNoError(t, f.load.WaitForConvergence(ctx))
 			if report := history.Check(f.load.GetRecord()); len(report.Violations) > 0 {
 				t.Error(report)
+			}
+			if count := f.load.releaseCount.Load(); count > 0 && !test.needsRelease {
+				t.Errorf("%d records needed a release, expected none", count)
 			}
 		})
 	}

@@ -30,6 +30,7 @@ type injector struct {
 	random, catchUpRandom *rand.Rand
 	load                  *Load
 	nodes                 []*cluster.Node
+	serverCount           int // nodes starts with the servers
 	proxies               []*proxy.Proxy
 	paused                []*cluster.Node
 	images                map[*cluster.Node][]diskImage
@@ -48,10 +49,14 @@ func (f *injector) recordFault(format string, arguments ...any) {
 	})
 }
 
+func (f *injector) findIndex(name string) int {
+	return slices.IndexFunc(f.nodes, func(n *cluster.Node) bool { return n.Name == name })
+}
+
 // chooseNode selects a server more often than a tablet.
 func (f *injector) chooseNode() *cluster.Node {
 	if f.random.IntN(2) == 0 {
-		return f.nodes[f.random.IntN(serverCount)]
+		return f.nodes[f.random.IntN(f.serverCount)]
 	}
 	return f.nodes[f.random.IntN(len(f.nodes))]
 }
@@ -60,6 +65,9 @@ func (f *injector) chooseNode() *cluster.Node {
 func (f *injector) runRound(ctx context.Context) error {
 	for range 4 + f.random.IntN(8) {
 		sleep(ctx, time.Duration(f.random.IntN(1200))*time.Millisecond)
+		if f.options.IsSharded {
+			f.injectShardFault(ctx)
+		}
 		if err := f.injectFault(ctx); err != nil {
 			return err
 		}
@@ -84,8 +92,8 @@ func (f *injector) injectFault(ctx context.Context) error {
 	switch {
 	case choice < 2:
 		side := map[string]bool{}
-		for _, name := range NodeNames {
-			side[name] = f.random.IntN(2) == 0
+		for _, n := range f.nodes {
+			side[n.Name] = f.random.IntN(2) == 0
 		}
 		f.recordFault("links between two sides are %v: %v", state, side)
 		f.setLinks(state, func(p *proxy.Proxy) bool { return side[p.ClientName] != side[p.ServerName] })
@@ -183,7 +191,7 @@ func (f *injector) repairFleet(ctx context.Context, excluded *cluster.Node) (err
 func (f *injector) replaceDisk(ctx context.Context, n *cluster.Node, image diskImage, reachesServers bool) error {
 	f.recordFault("replace the disk of %s with %+v; repair first: %t", n.Name, image, reachesServers)
 	f.paused = slices.DeleteFunc(f.paused, func(other *cluster.Node) bool { return other == n })
-	loss := history.DiskLoss{Node: n.Name, Start: f.load.recorder.getTime(), ImageTime: image.time}
+	loss := history.DiskLoss{Node: f.load.admins[f.findIndex(n.Name)].node.Name, Start: f.load.recorder.getTime(), ImageTime: image.time}
 	// An unmarked copy may serve while it is stale, and so may an empty disk that reaches no server.
 	loss.MustCatchUp = image.isBackup || image.path == "" && reachesServers
 	err := errors.Join(n.Kill(), os.RemoveAll(n.Config.Data))

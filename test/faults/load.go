@@ -8,7 +8,9 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/portmere/coppice/internal/client"
@@ -29,6 +31,7 @@ type Load struct {
 	feedSequences       []string
 	attachmentsByDigest sync.Map
 	movedOrders         sync.Map // by index
+	releaseCount        atomic.Int64
 	stop                context.CancelFunc
 	clients             sync.WaitGroup
 }
@@ -42,17 +45,25 @@ func NewLoad(target *Target) (*Load, error) {
 	l := &Load{recorder: &recorder{record: history.Record{StartTime: time.Now()}, leafIndexes: map[[sha256.Size]byte]int32{}}}
 	addCaller := func(callers *[]*caller, node *TargetNode, device Device) {
 		c, clientError := client.New(client.Options{URL: node.URL, User: "admin", Password: target.AdminPassword, Token: device.Token, TLS: tlsConfig})
-		*callers, err = append(*callers, &caller{l.recorder, c, node, device.Name}), errors.Join(err, clientError)
+		*callers, err = append(*callers, &caller{recorder: l.recorder, client: c, node: node, credential: device.Name}), errors.Join(err, clientError)
 	}
 	for index := range target.Nodes {
 		node := &target.Nodes[index]
-		l.recorder.record.Nodes, l.feedSequences = append(l.recorder.record.Nodes, node.Node), append(l.feedSequences, "0")
+		if !slices.ContainsFunc(l.recorder.record.Nodes, func(other history.Node) bool { return other.Name == node.Name }) {
+			l.recorder.record.Nodes = append(l.recorder.record.Nodes, node.Node)
+		}
+		l.feedSequences = append(l.feedSequences, "0")
 		addCaller(&l.admins, node, Device{})
 		if node.Role != "tablet" {
-			addCaller(&l.devices, node, target.findDevice([]string{"tablet-1", "tablet-3", "tablet-2", "tablet-3"}[index]))
+			deviceName := []string{"tablet-1", "tablet-3", "tablet-2", "tablet-3"}[index%4]
+			if len(node.Channels) > 0 { // The server must hold the device's channel.
+				deviceName = fmt.Sprint("tablet-", strings.TrimPrefix(node.Channels[len(node.Channels)-1], "crew-"))
+			}
+			addCaller(&l.devices, node, target.findDevice(deviceName))
 			addCaller(&l.devices, node, target.findDevice(stolenDevice))
 		}
 	}
+	l.linkRegions()
 	for _, device := range target.Devices {
 		l.recorder.record.Credentials = append(l.recorder.record.Credentials, device.Credential)
 	}
@@ -119,10 +130,7 @@ func (l *Load) Start(ctx context.Context, seed uint64, thinkTime time.Duration) 
 		})
 	}
 	for _, c := range slices.Concat(slices.Repeat(l.admins, editorsPerNode), l.devices) {
-		repeat(thinkTime, func(random *rand.Rand) func() {
-			e := &editor{caller: c, load: l, name: fmt.Sprint(c.node.Name, "/", clientCount), random: random, ranks: rand.NewZipf(random, 1.1, 2, documentCount-1)}
-			return func() { e.runStep(ctx) }
-		})
+		repeat(thinkTime, func(random *rand.Rand) func() { return l.newEditorStep(ctx, c, clientCount, random) })
 	}
 	// The record holds the failures of these requests.
 	for index, admin := range l.admins {
@@ -137,9 +145,9 @@ func (l *Load) Start(ctx context.Context, seed uint64, thinkTime time.Duration) 
 			}
 		})
 	}
-	for index, c := range slices.Concat(l.admins, l.devices) {
+	for _, c := range slices.Concat(l.admins, l.devices) {
 		interval := thinkTime
-		if index >= hubCount {
+		if c.node.Role != "hub" || c.credential != "" {
 			interval *= 4 // Frequent conflicts would make the orders too wide for deltas.
 		}
 		repeat(interval, func(random *rand.Rand) func() {
@@ -147,6 +155,17 @@ func (l *Load) Start(ctx context.Context, seed uint64, thinkTime time.Duration) 
 			return func() { e.runFieldStep(ctx) }
 		})
 	}
+	// These editors are separate, because a fault makes them wait.
+	for _, admin := range l.admins {
+		c := *admin
+		c.quorumHubs = []string{l.admins[0].node.Name, l.admins[1].node.Name}
+		repeat(5*thinkTime, func(random *rand.Rand) func() { return l.newEditorStep(ctx, &c, clientCount, random) })
+	}
+}
+
+func (l *Load) newEditorStep(ctx context.Context, c *caller, clientNumber int, random *rand.Rand) func() {
+	e := &editor{caller: c, load: l, name: fmt.Sprint(c.node.Name, "/", clientNumber), random: random, ranks: rand.NewZipf(random, 1.1, 2, documentCount-1)}
+	return func() { e.runStep(ctx) }
 }
 
 // Stop waits for the clients' last requests.

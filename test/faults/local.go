@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/cluster"
+	"github.com/portmere/coppice/internal/config"
 	"github.com/portmere/coppice/test/faults/history"
 	"github.com/portmere/coppice/test/proxy"
 )
@@ -30,6 +31,8 @@ type Options struct {
 	// PreviousNodes run PreviousBinary, an earlier release. They must not include the first hub.
 	PreviousBinary string
 	PreviousNodes  []string
+	// IsSharded replaces the two hubs with four hubs and four gateways, and adds shard moves and region partitions.
+	IsSharded bool
 }
 
 // RunLocal runs a fleet on loopback under load and faults until it converges. Once the load has
@@ -49,13 +52,19 @@ func RunLocal(ctx context.Context, options Options) (*history.Record, error) {
 			remaining -= time.Since(start)
 			err = f.runCatchUpRound(ctx)
 		}
+		if err == nil && options.IsSharded {
+			err = f.runPartitionRound(ctx)
+		}
 	}
 	f.load.Stop()
 	f.recordFault("load stopped")
 	if err == nil {
 		convergenceContext, cancel := context.WithTimeout(ctx, recoveryTimeout)
 		defer cancel()
-		err = f.load.WaitForConvergence(convergenceContext)
+		if options.IsSharded {
+			err = f.waitForMoves(convergenceContext)
+		}
+		err = errors.Join(err, f.load.WaitForConvergence(convergenceContext))
 	}
 	return f.load.GetRecord(), err
 }
@@ -63,7 +72,12 @@ func RunLocal(ctx context.Context, options Options) (*history.Record, error) {
 // startFleet routes every link through its own proxy, which runs until ctx ends.
 func (f *injector) startFleet(ctx context.Context) error {
 	var addresses []string
-	for _, name := range NodeNames {
+	names, generateFleet := NodeNames, GenerateFleet
+	if f.options.IsSharded {
+		names, generateFleet = shardedNodeNames, generateShardedFleet
+	}
+	f.serverCount = slices.Index(names, "tablet-1")
+	for _, name := range names {
 		role, _, _ := strings.Cut(name, "-")
 		n, err := f.options.Cluster.AddNode(name, role)
 		if err != nil {
@@ -71,24 +85,24 @@ func (f *injector) startFleet(ctx context.Context) error {
 		}
 		f.nodes, addresses = append(f.nodes, n), append(addresses, n.Config.Listen)
 	}
-	target, configs, err := GenerateFleet(f.options.RunCLI, filepath.Join(f.options.Directory, "fleet"), f.options.Cluster.AdminPassword(), addresses)
+	target, configs, err := generateFleet(f.options.RunCLI, filepath.Join(f.options.Directory, "fleet"), f.options.Cluster.AdminPassword(), addresses)
 	if err != nil {
 		return err
 	}
 	for index, n := range f.nodes {
 		n.Config = configs[index]
 		if slices.Contains(f.options.PreviousNodes, n.Name) {
+			// This is the link that the previous release generates.
+			n.Config.Links[0].FollowGroups, n.Config.Links[0].Channels = false, target.Nodes[index].Channels
 			n.Binary = f.options.PreviousBinary
 		}
-		for _, urls := range [][]string{n.Config.Links[0].Upstreams, n.Config.Links[0].Peers} {
-			for urlIndex, url := range urls {
-				address := strings.TrimPrefix(url, "https://")
-				p, err := proxy.Start(ctx, n.Name, NodeNames[slices.Index(addresses, address)], address)
-				if err != nil {
-					return err
-				}
-				f.proxies, urls[urlIndex] = append(f.proxies, p), "https://"+p.Address
+		for _, url := range listServerURLs(&n.Config) {
+			address := strings.TrimPrefix(*url, "https://")
+			p, err := proxy.Start(ctx, n.Name, names[slices.Index(addresses, address)], address)
+			if err != nil {
+				return err
 			}
+			f.proxies, *url = append(f.proxies, p), "https://"+p.Address
 		}
 	}
 	if f.load, err = NewLoad(target); err != nil {
@@ -100,8 +114,23 @@ func (f *injector) startFleet(ctx context.Context) error {
 		return fmt.Errorf("start the fleet: %w", err)
 	}
 	// These backups lack the revocation.
-	for _, server := range f.nodes[:serverCount] {
+	for _, server := range f.nodes[:f.serverCount] {
 		err = errors.Join(err, f.takeBackup(server))
 	}
 	return errors.Join(err, f.load.RevokeStolenDevice(ctx))
+}
+
+// listServerURLs returns pointers to the fields of settings that name another server.
+func listServerURLs(settings *config.Config) (urls []*string) {
+	for _, list := range [][]string{settings.Links[0].Upstreams, settings.Links[0].Peers} {
+		for index := range list {
+			urls = append(urls, &list[index])
+		}
+	}
+	for index, hub := range settings.Shards.Hubs {
+		if hub.Name != settings.Name {
+			urls = append(urls, &settings.Shards.Hubs[index].URL)
+		}
+	}
+	return urls
 }

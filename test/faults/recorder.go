@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -119,6 +120,10 @@ type caller struct {
 	client     *client.Client
 	node       *TargetNode
 	credential string
+	// quorumHubs, if not nil, makes each single edit ask for w=2, and names the fleet's two hubs.
+	quorumHubs []string
+	// regionHubs has the administrators of all hubs in the region of a sharded hub.
+	regionHubs []*caller
 }
 
 // send returns the operation without recording it. Success is status 200, whichever 2xx the node sent.
@@ -130,8 +135,15 @@ func (c *caller) send(ctx context.Context, kind history.Kind, id, method, path s
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	operation := history.Operation{Kind: kind, Node: c.node.Name, Credential: c.credential, Document: id, Start: c.recorder.getTime()}
-	err := c.client.DoJSON(ctx, method, path, request, response)
+	needsQuorum := c.quorumHubs != nil && kind == history.KindWrite
+	if needsQuorum {
+		path += "?w=2"
+	}
+	status, err := c.client.ExchangeJSON(ctx, method, path, request, response)
 	operation.End, operation.Status = c.recorder.getTime(), http.StatusOK
+	if needsQuorum && err == nil && status == http.StatusCreated {
+		operation.ConfirmedHubs = c.quorumHubs
+	}
 	if err != nil {
 		operation.Status = remote.GetStatusCode(err)
 		if operation.Status != http.StatusNotFound && operation.Status != http.StatusConflict {
@@ -235,6 +247,9 @@ func (c *caller) readFeed(ctx context.Context, since *string) error {
 		return fmt.Errorf("read the feed of %s: status %d: %s", c.node.Name, request.Status, request.Error)
 	}
 	for _, row := range page.Rows {
+		if strings.HasPrefix(row.ID, probePrefix) {
+			continue
+		}
 		operation := request
 		operation.Document = row.ID
 		if row.Removed {
@@ -250,7 +265,12 @@ func (c *caller) readFeed(ctx context.Context, since *string) error {
 }
 
 func (c *caller) runSync(ctx context.Context) error {
-	operation := c.send(ctx, history.KindSync, "", http.MethodPost, client.JoinPath(database, "_sync"), nil, nil)
+	var operation history.Operation
+	if c.regionHubs != nil {
+		operation = c.syncRegion(ctx)
+	} else {
+		operation = c.send(ctx, history.KindSync, "", http.MethodPost, client.JoinPath(database, "_sync"), nil, nil)
+	}
 	c.recorder.addOperation(operation)
 	if !operation.IsSuccessful() {
 		return fmt.Errorf("sync %s: status %d: %s", c.node.Name, operation.Status, operation.Error)

@@ -21,8 +21,6 @@ const (
 	// privateChannel is in no device's grant.
 	privateChannel = "office"
 	crewCount      = 3
-	// NodeNames starts with hubCount hubs, which are among its first serverCount servers.
-	hubCount, serverCount = 2, 4
 )
 
 // NodeNames lists the fleet, hubs first.
@@ -61,7 +59,8 @@ type Target struct {
 // TargetNode is one process of the fleet.
 type TargetNode struct {
 	history.Node
-	Role, URL string
+	// ProcessName differs from Name on a hub of a sharded fleet, whose region the checker treats as one node.
+	ProcessName, Role, URL string
 	// CanReassign is set if the node's write grant covers every crew.
 	CanReassign bool
 }
@@ -81,13 +80,26 @@ func GenerateFleet(runCLI CLI, directory, adminPassword string, addresses []stri
 	if len(addresses) != len(NodeNames) {
 		return nil, nil, fmt.Errorf("got %d addresses, expected one for each of %v", len(addresses), NodeNames)
 	}
-	list := fmt.Sprintf(deviceList, addresses[2], addresses[3])
-	if err := runCLI(list, "fleet", "init", directory, "--database", database, "--list", "-", "--hub", addresses[0], "--hub", addresses[1]); err != nil {
+	plan := fleetPlan{NodeNames, fmt.Sprintf(deviceList, addresses[2], addresses[3]), []string{"--hub", addresses[0], "--hub", addresses[1]}}
+	return plan.generateFleet(runCLI, directory, adminPassword, addresses)
+}
+
+// A fleetPlan is the input of `coppice fleet init`. nodeNames lists each node after its upstreams.
+type fleetPlan struct {
+	nodeNames  []string
+	deviceList string
+	flags      []string
+}
+
+func (p fleetPlan) generateFleet(runCLI CLI, directory, adminPassword string, addresses []string) (*Target, []config.Config, error) {
+	if err := runCLI(p.deviceList, append([]string{"fleet", "init", directory, "--database", database, "--list", "-"}, p.flags...)...); err != nil {
 		return nil, nil, err
 	}
 	target := &Target{AdminPassword: adminPassword, CAFile: filepath.Join(directory, "ca.pem")}
-	for _, line := range strings.Split(strings.TrimSpace(list), "\n") {
-		if columns := strings.Split(line, ","); columns[1] == "tablet" {
+	channelsByName := map[string][]string{}
+	for _, line := range strings.Split(strings.TrimSpace(p.deviceList), "\n") {
+		columns := strings.Split(line, ",")
+		if channelsByName[columns[0]] = strings.Fields(columns[4]); columns[1] == "tablet" {
 			token, err := os.ReadFile(filepath.Join(directory, columns[0], "token"))
 			if err != nil {
 				return nil, nil, err
@@ -97,23 +109,26 @@ func GenerateFleet(runCLI CLI, directory, adminPassword string, addresses []stri
 		}
 	}
 	var configs []config.Config
-	for index, name := range NodeNames {
-		settings, err := loadConfig(filepath.Join(directory, name, "coppice.toml"))
+	for index, name := range p.nodeNames {
+		settings, err := LoadConfig(filepath.Join(directory, name, "coppice.toml"))
 		if err != nil {
 			return nil, nil, err
 		}
 		link := &settings.Links[0]
 		settings.Admin.Password, link.RevsLimit = adminPassword, 2+index%4
-		node := TargetNode{Node: history.Node{Name: name, Channels: link.Channels}, Role: settings.Role, URL: "https://" + addresses[index], CanReassign: true}
+		node := TargetNode{Node: history.Node{Name: name, Channels: channelsByName[name]}, ProcessName: name, Role: settings.Role, URL: "https://" + addresses[index], CanReassign: true}
 		if node.Role == "tablet" {
 			// A tablet has no certificate, so the load reaches it over plain HTTP.
 			settings.Listen, settings.TLS.ProxyTerminated = addresses[index], true
 			node.URL, node.CanReassign = "http://"+addresses[index], len(target.findDevice(name).Write) > crewCount
 		}
+		if settings.Shards.Count > 0 {
+			describeShardedServer(&node, &settings)
+		}
 		for _, url := range slices.Concat(link.Upstreams, link.Peers) {
 			serverIndex := slices.Index(addresses, strings.TrimPrefix(url, "https://"))
-			if serverIndex < hubCount || slices.Contains(target.Nodes[serverIndex].Channels, link.Channels[0]) {
-				node.Servers = append(node.Servers, NodeNames[serverIndex])
+			if strings.HasPrefix(p.nodeNames[serverIndex], "hub") || slices.Contains(target.Nodes[serverIndex].Channels, node.Channels[0]) {
+				node.Servers = append(node.Servers, p.nodeNames[serverIndex])
 			} else {
 				target.Nodes[serverIndex].ForwardsForeignDocuments = true
 			}
@@ -127,7 +142,8 @@ func (t *Target) findDevice(name string) Device {
 	return t.Devices[slices.IndexFunc(t.Devices, func(device Device) bool { return device.Name == name })]
 }
 
-func loadConfig(path string) (config.Config, error) {
+// LoadConfig reads the configuration file at path, and no environment variable.
+func LoadConfig(path string) (config.Config, error) {
 	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
 	config.AddFlags(flags)
 	if err := flags.Set("config", path); err != nil {

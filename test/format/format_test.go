@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"strings"
 	"testing"
 
 	"github.com/go-json-experiment/json"
@@ -55,9 +56,16 @@ func linkTablet(tablet, hub *cluster.Node) {
 	tablet.Config.Links = []config.Link{{Database: database, Upstreams: []string{hub.AdminURL()}, Channels: []string{channel}, Manual: true}}
 }
 
+// serverPrefix starts a path that is relative to the server, and not to the database.
+const serverPrefix = "/.."
+
 func sendRequest(t *testing.T, n *cluster.Node, method, path string, body any) (response any) {
 	t.Helper()
-	if err := n.Client().DoJSON(t.Context(), method, "/"+database+path, body, &response); err != nil {
+	serverPath, isServerPath := strings.CutPrefix(path, serverPrefix)
+	if !isServerPath {
+		serverPath = "/" + database + path
+	}
+	if err := n.Client().DoJSON(t.Context(), method, serverPath, body, &response); err != nil {
 		t.Fatalf("%s %s on %s: %v", method, path, n.Name, err)
 	}
 	return response
@@ -104,6 +112,7 @@ func TestFixtures(t *testing.T) {
 			t.Parallel()
 			checkWholeContent(t, directory)
 			checkResumedSync(t, directory)
+			checkRewrittenRecords(t, directory)
 			checkStoredReassignmentHolds(t, directory)
 		})
 	}
@@ -124,6 +133,28 @@ func checkWholeContent(t *testing.T, fixtureDirectory string) {
 			t.Errorf("damage of %s = %v, %v; expected none", n.Name, status.Damage, err)
 		}
 		checkResponses(t, n, filepath.Join(fixtureDirectory, n.Name+".json"))
+	}
+}
+
+func compactDatabase(t *testing.T, n *cluster.Node) {
+	t.Helper()
+	sendRequest(t, n, http.MethodPost, "/_compact", nil)
+	require.WaitUntil(t, n.Name+" has compacted", func() bool {
+		return containsValue(sendRequest(t, n, http.MethodGet, "", nil), object{"compact_running": false})
+	})
+}
+
+// checkRewrittenRecords prunes every document, which replaces its record and keeps its index entries.
+func checkRewrittenRecords(t *testing.T, fixtureDirectory string) {
+	hub, tablet := copyFixture(t, fixtureDirectory)
+	for _, n := range []*cluster.Node{hub, tablet} {
+		require.NoError(t, n.Start(t.Context()))
+		sendRequest(t, n, http.MethodPut, "/_revs_limit", 1)
+		compactDatabase(t, n)
+		require.NoError(t, n.Stop(t.Context()))
+		if report, err := store.Check(store.Options{Directory: n.Config.Data}); err != nil || len(report.Problems) > 0 {
+			t.Errorf("check of %s after a compaction = %+v, %v; expected no problem", n.Name, report, err)
+		}
 	}
 }
 
@@ -184,10 +215,13 @@ func checkStoredReassignmentHolds(t *testing.T, fixtureDirectory string) {
 }
 
 // countPendingChanges returns the number of documents that the first sync of a fixture changes in each direction.
-// A fixture with backups has the edits of writeUnsentEdits, whose move returns as a removal.
 func countPendingChanges(fixtureDirectory string) (pullCount, pushCount int64) {
-	if _, err := os.Stat(filepath.Join(fixtureDirectory, "hub.backup")); err == nil {
+	switch name := filepath.Base(fixtureDirectory); {
+	case name < "version-4":
+		return 2, 1
+	case name == "version-4": // It has the edits of writeUnsentEdits, whose move returns as a removal.
 		return 3, 1 + unsentDocumentCount
+	default: // The hub also assigns the unsent creation, and its backup lets the tablet drop two documents that it has edited.
+		return 6, 1 + unsentDocumentCount
 	}
-	return 2, 1
 }

@@ -1,6 +1,7 @@
 package format
 
 import (
+	"crypto/sha256"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -14,9 +15,10 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/internal/cluster"
+	"github.com/portmere/coppice/internal/fieldmerge"
 	"github.com/portmere/coppice/internal/remote"
-	"github.com/portmere/coppice/test/clustertest"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -30,6 +32,8 @@ const (
 	readingCount = 450
 	// unsentDocumentCount is the number of documents that writeUnsentEdits changes.
 	unsentDocumentCount = 5
+	// pendingContent is the attachment of the pending record. It is JSON, like every other saved response.
+	pendingContent = `"only copy"`
 )
 
 type object = map[string]any
@@ -48,25 +52,54 @@ func TestWriteFixture(t *testing.T) {
 		sendRequest(t, n, http.MethodPut, "/_revs_limit", revsLimit)
 		sendRequest(t, n, http.MethodPut, "/_local/settings", object{"node": n.Name})
 	}
+	sendRequest(t, hub, http.MethodPut, "/_policy", object{"history_days": fieldmerge.MaxHistoryDays, "rules": []object{{"path": "/updated_at", "merge": "max"}}})
+	recordPath := writePendingRecord(t, hub)
 	writeHistory(t, hub, tablet)
 
 	paths := []string{"/_revs_limit", "/_local/settings", "/_conflicts", "/_all_docs?include_docs=true&startkey=%22unchanged-%22&endkey=%22unchanged-~%22"}
 	for _, id := range []string{"pruned", "edited-offline", "conflicted", "wide", "deleted", "photo", "reading-000", "reading-449", "returned", "delete-conflict", "resolved", "unsent-deletion", "unsent-photo", "unsent-resolution"} {
 		paths = append(paths, "/"+id+"?open_revs=all&revs=true&attachments=true", "/_tree/"+id)
 	}
-	var hubPaths []string
+	hubPaths := []string{
+		serverPrefix + "/_groups", serverPrefix + "/_credentials", "/_policy", "/_quarantine", recordPath,
+		fmt.Sprintf("%s/%x", recordPath, sha256.Sum256([]byte(pendingContent))),
+		"/_history/pruned", "/_history/edited-offline", "/_history/resolved", "/_diff/conflicted",
+	}
 	for _, id := range []string{"reassigned", "moved-beside-edit", "moved-by-tablet", "unsent-move"} {
 		hubPaths = append(hubPaths, "/"+id+"?open_revs=all&revs=true", "/_tree/"+id)
 	}
 	saveNode(t, tablet, append(paths, "/unsent-creation", "/_link", "/_changes?removals=true"))
-	saveNode(t, hub, slices.Concat(paths, hubPaths, []string{"/_changes?style=all_docs"}))
+	saveNode(t, hub, slices.Concat(paths, hubPaths, []string{"/_changes?style=all_docs", "/_devices"}))
 
 	resumeSync(t, *outputDirectory, hub, tablet)
 	syncTablet(t, tablet)
 	// A tree has local sequences and writer ids, which differ between runs.
 	isTreePath := func(path string) bool { return strings.HasPrefix(path, "/_tree/") }
 	saveResponses(t, tablet, "tablet-synced.json", slices.DeleteFunc(slices.Concat(paths, []string{"/_all_docs", "/unsent-creation"}), isTreePath))
-	saveResponses(t, hub, "hub-synced.json", slices.DeleteFunc(slices.Concat(paths, hubPaths, []string{"/_all_docs", "/unsent-creation"}), isTreePath))
+	saveResponses(t, hub, "hub-synced.json", slices.DeleteFunc(slices.Concat(paths, hubPaths, []string{"/_all_docs", "/unsent-creation", "/_diff/edited-offline"}), isTreePath),
+		"received_at") // The pending sync runs again in each test.
+}
+
+// writePendingRecord enrolls a device through two groups, and lets it push an edit of another crew's document. It returns the path of the record.
+func writePendingRecord(t *testing.T, hub *cluster.Node) (recordPath string) {
+	sendRequest(t, hub, http.MethodPut, serverPrefix+"/_groups/north", object{"upstreams": []string{"https://depot-1:5984"}})
+	sendRequest(t, hub, http.MethodPut, serverPrefix+"/_groups/crew", object{"groups": []string{"north"}, "grants": object{database: object{"read": []string{channel}, "write": []string{channel}}}})
+	issued := sendRequest(t, hub, http.MethodPost, serverPrefix+"/_credentials", object{"credentials": []object{{"name": "browser", "role": "tablet", "groups": []string{"crew"}}}})
+	device, err := client.New(client.Options{URL: hub.URL(), Token: issued.(object)["credentials"].([]any)[0].(object)["token"].(string)})
+	require.NoError(t, err)
+	defer device.CloseIdleConnections()
+
+	parent, hash := sendRequest(t, hub, http.MethodPut, "/foreign", object{"channels": []string{"crew-2"}}).(object)["rev"].(string), strings.Repeat("e", 32)
+	require.NoError(t, device.DoJSON(t.Context(), http.MethodPost, client.JoinPath(database, "_bulk_docs"), object{"new_edits": false, "docs": []object{{
+		"_id": "foreign", "_rev": "2-" + hash, "_revisions": object{"start": 2, "ids": []string{hash, parent[2:]}}, "channels": []string{"crew-2"},
+		"_attachments": object{"note.json": object{"content_type": "application/json", "data": []byte(pendingContent)}},
+	}}}, new(any)))
+	var rows []any
+	require.WaitUntil(t, "the hub has refused the push", func() bool {
+		rows = sendRequest(t, hub, http.MethodGet, "/_quarantine", nil).(object)["rows"].([]any)
+		return containsValue(rows, []any{object{"refused": true}})
+	})
+	return "/_quarantine/" + rows[0].(object)["id"].(string)
 }
 
 // editDocument replaces the winner of id on n, if there is one, with body in channelName.
@@ -151,13 +184,7 @@ func writeHistory(t *testing.T, hub, tablet *cluster.Node) {
 
 	// A compaction moves the data so far into tables. What follows stays in the log.
 	for _, n := range []*cluster.Node{hub, tablet} {
-		sendRequest(t, n, http.MethodPost, "/_compact", nil)
-		clustertest.WaitUntil(t, func() error {
-			if info := sendRequest(t, n, http.MethodGet, "", nil); !containsValue(info, object{"compact_running": false}) {
-				return fmt.Errorf("%s is compacting", n.Name)
-			}
-			return nil
-		})
+		compactDatabase(t, n)
 	}
 	extendDocument(hub, "conflicted", revisionByID["conflicted"], 2*revsLimit)
 	extendDocument(tablet, "conflicted", revisionByID["conflicted"], 2)
@@ -173,14 +200,32 @@ func writeHistory(t *testing.T, hub, tablet *cluster.Node) {
 	writeUnsentEdits(t, tablet)
 }
 
-func saveResponses(t *testing.T, n *cluster.Node, fileName string, paths []string) {
+func saveResponses(t *testing.T, n *cluster.Node, fileName string, paths []string, omittedMembers ...string) {
 	responseByPath := object{}
 	for _, path := range paths {
 		responseByPath[path] = sendRequest(t, n, http.MethodGet, path, nil)
+		deleteMembers(responseByPath[path], omittedMembers)
 	}
+	deleteMembers(responseByPath["/_devices"], []string{"lag_seconds", "state", "counts"}) // They depend on the time of the request.
 	content, err := json.Marshal(responseByPath, json.Deterministic(true))
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(*outputDirectory, fileName), append(content, '\n'), 0o644))
+}
+
+// deleteMembers deletes the members with names from every object in value.
+func deleteMembers(value any, names []string) {
+	switch value := value.(type) {
+	case object:
+		for name, member := range value {
+			if deleteMembers(member, names); slices.Contains(names, name) {
+				delete(value, name)
+			}
+		}
+	case []any:
+		for _, element := range value {
+			deleteMembers(element, names)
+		}
+	}
 }
 
 // saveNode records the responses to paths, takes a backup, stops n and copies its data directory.
@@ -190,7 +235,7 @@ func saveNode(t *testing.T, n *cluster.Node, paths []string) {
 	runCommand(t, n, "backup", destination+".backup")
 	require.NoError(t, n.Stop(t.Context()))
 	require.NoError(t, os.CopyFS(destination, os.DirFS(n.Config.Data)))
-	for _, name := range []string{auth.SecretsFileName, auth.SecretsMarkerName} {
+	for _, name := range []string{auth.SecretsFileName, auth.SecretsMarkerName, auth.IdentityFileName} {
 		require.NoError(t, os.RemoveAll(filepath.Join(destination, name)))
 	}
 }

@@ -11,3 +11,9 @@ func TestConsoleResolution(t *testing.T) {
 	hub := startNode(t, "hub-east", "hub", func(*cluster.Node) {})
 	runJavaScriptTests(t, newCoppiceServer(hub), "console_resolution.test.js")
 }
+
+func TestConsoleInbox(t *testing.T) {
+	t.Parallel()
+	hub := startNode(t, "hub-west", "hub", func(*cluster.Node) {})
+	runJavaScriptTests(t, newCoppiceServer(hub), "console_inbox.test.js", "SCREENSHOT_DIRECTORY="+*screenshotDirectory)
+}

@@ -208,6 +208,7 @@ type replicationResult struct {
 	SetAside []object `json:"set_aside"`
 	History  []struct {
 		WrittenCount int `json:"docs_written"`
+		CheckedCount int `json:"missing_checked"`
 		FailureCount int `json:"doc_write_failures"`
 	} `json:"history"`
 }

@@ -52,3 +52,8 @@ func TestPouchDBInChromium(t *testing.T) {
 	node := startNode(t, "cors", "hub", func(node *cluster.Node) { node.Config.HTTP.CORSOrigins = []string{application.URL} })
 	runJavaScriptTests(t, newCoppiceServer(node), "browser.test.js", "APPLICATION_URL="+application.URL)
 }
+
+func TestPouchDBGetsADeletionFromBeforeTheMigration(t *testing.T) {
+	t.Parallel()
+	runJavaScriptTests(t, coppice, "migration.test.js", "COUCHDB_URL="+couchDB.url)
+}

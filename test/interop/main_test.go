@@ -83,12 +83,20 @@ func waitUntil(t testing.TB, check func() error) {
 // startNode starts a Coppice process for one test. configure may be nil.
 func startNode(t testing.TB, name, role string, configure func(*cluster.Node)) *cluster.Node {
 	t.Helper()
+	node := launchNode(t, name, role, configure)
+	require.NoError(t, node.WaitUntilReady(t.Context()))
+	return node
+}
+
+// launchNode is startNode without the wait for readiness.
+func launchNode(t testing.TB, name, role string, configure func(*cluster.Node)) *cluster.Node {
+	t.Helper()
 	node, err := fleet.AddNode(name, role)
 	require.NoError(t, err)
 	if configure != nil {
 		configure(node)
 	}
-	require.NoError(t, node.Start(t.Context()))
+	require.NoError(t, node.Launch())
 	t.Cleanup(func() {
 		if err := node.Kill(); err != nil {
 			t.Error(err)

@@ -16,6 +16,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/internal/cluster"
@@ -113,13 +114,18 @@ func deleteAndCompact(t testing.TB, n *cluster.Node, id string) {
 	requireCommand(t, n, 0, "Compacted", "compact", photoDatabase)
 }
 
+// restoreHub starts a hub without links from a backup. It overrides the wait for the peer that the backup may list as a witness.
 func restoreHub(t testing.TB, storage config.ObjectStorage, backupPath string) *cluster.Node {
 	t.Helper()
-	return startNode(t, fmt.Sprint("photo-hub-", photoNodeCount.Add(1)), "hub", func(n *cluster.Node) {
+	n := launchNode(t, fmt.Sprint("photo-hub-", photoNodeCount.Add(1)), "hub", func(n *cluster.Node) {
 		n.Config.ObjectStorage = storage
 		require.NoError(t, n.Config.WriteFile(n.ConfigPath()))
 		requireCommand(t, n, 0, "Restored", "restore", backupPath)
 	})
+	waitUntil(t, func() error { return n.Client().DoJSON(t.Context(), http.MethodGet, "/_status", nil, nil) })
+	requireCommand(t, n, 0, "", "override-recovery", photoDatabase)
+	require.NoError(t, n.WaitUntilReady(t.Context()))
+	return n
 }
 
 func measureBlobFiles(t testing.TB, n *cluster.Node) (totalBytes int64) {
@@ -242,6 +248,10 @@ func testHolds(t *testing.T, server *seaweedFS) {
 	putPhotos(t, hub, "after-backup")
 	deleteAndCompact(t, hub, "after-backup")
 	deleteAndCompact(t, hub, "a")
+	requireObjectCount(3)   // No backup holds the removals.
+	time.Sleep(time.Second) // A removal is dated to the second.
+	requireCommand(t, hub, 0, "Wrote", "backup", backupPath+".later")
+	requireCommand(t, hub, 0, "Compacted", "compact", photoDatabase)
 	requireObjectCount(2)
 
 	restored := restoreHub(t, server.buildSettings("holds"), backupPath)

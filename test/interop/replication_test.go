@@ -18,7 +18,7 @@ import (
 	"github.com/portmere/coppice/test/require"
 )
 
-// forEachRoute runs test for both directions, each started from both sides.
+// forEachRoute runs test for both directions, each started from both sides. It then repeats them with a sharded database.
 func forEachRoute(t *testing.T, test func(t *testing.T, replicator, source, target *server)) {
 	t.Parallel()
 	for _, replicator := range []*server{coppice, couchDB} {
@@ -28,6 +28,14 @@ func forEachRoute(t *testing.T, test func(t *testing.T, replicator, source, targ
 				test(t, replicator, pair[0], pair[1])
 			})
 		}
+		t.Run("couchdb_to_sharded_by_"+replicator.name, func(t *testing.T) {
+			sharded, _ := startShardedServer(t)
+			test(t, replicator, couchDB, sharded)
+		})
+		t.Run("sharded_to_couchdb_by_"+replicator.name, func(t *testing.T) {
+			sharded, _ := startShardedServer(t)
+			test(t, replicator, sharded, couchDB)
+		})
 	}
 }
 
@@ -127,7 +135,7 @@ func TestFiltersSelectDocuments(t *testing.T) {
 		}
 		if replicator == coppice {
 			cases = append(cases, filterCase{object{"channels": []string{"east", "west"}}, []string{"b"}})
-		} else if sourceServer == coppice {
+		} else if sourceServer != couchDB {
 			cases = append(cases, filterCase{object{"filter": "coppice/channel", "query_params": object{"channels": "east,west"}}, []string{"b"}})
 		}
 		for _, c := range cases {
@@ -222,7 +230,7 @@ func TestContinuousReplicationSurvivesRestoreOfCouchDB(t *testing.T) {
 func TestMigrationNamesDocumentsThatTheTargetCannotStore(t *testing.T) {
 	forEachRoute(t, func(t *testing.T, replicator, sourceServer, targetServer *server) {
 		bodies := map[string]string{"channels-as-text": `{"channels":"north"}`, "deep": strings.Repeat(`{"a":`, document.MaxDepth) + "{}" + strings.Repeat("}", document.MaxDepth)}
-		if sourceServer == coppice {
+		if sourceServer != couchDB {
 			if replicator == couchDB {
 				t.Skip("CouchDB's replicator cannot parse such a document itself")
 			}

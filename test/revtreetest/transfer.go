@@ -6,13 +6,15 @@ import (
 	"errors"
 
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/routing"
 )
 
 // EncodeTransfer returns a whole state that holds only leaf, with the path revisions and a dot of
-// options.Writer. Its version vector also claims entries. It panics if leaf or revisions is invalid.
+// options.Writer. It requests the creation, and its version vector also claims entries. It panics if leaf or revisions is invalid.
 func EncodeTransfer(leaf revtree.Leaf, revisions []revtree.RevisionID, options revtree.Options, entries revtree.VersionVector) []byte {
 	var state revtree.State
 	_, addErr := state.AddPath(leaf, revisions, options)
+	state.SetRouting(routing.State{Requests: []routing.Assignment{{Channels: leaf.Channels, Revision: leaf.ID.RoutingRevision()}}})
 	transfer, err := revtree.AppendTransfer(nil, &state, nil, revtree.TransferOptions{})
 	if err := errors.Join(addErr, err); err != nil {
 		panic(err)

@@ -37,15 +37,15 @@ func buildChanges(t *testing.T, id string, state *revtree.State, isHeld bool) *p
 	return &protocol.Changes{Block: encoder.Finish(), EndsPage: true, Complete: true}
 }
 
-// pushChanges answers each request with retry, and returns why the only document was deferred, or "".
-func (s *rawSession) pushChanges(changes *protocol.Changes, retry protocol.Document) (reason string) {
+// pushChanges answers each request with the transfer of state, and returns why the only document was deferred, or "".
+func (s *rawSession) pushChanges(changes *protocol.Changes, state *revtree.State) (reason string) {
 	s.t.Helper()
 	for s.send(changes); ; {
 		switch m := receiveMessage[protocol.Message](s).(type) {
 		case *protocol.Close:
 			s.t.Fatal(m)
 		case *protocol.Request:
-			s.send(&protocol.Documents{Documents: []protocol.Document{retry}})
+			s.answerRequest(m, func(haveSet []byte) protocol.Document { return encodeTransfer(s.t, state, haveSet) })
 		case *protocol.Acknowledgement:
 			for _, entry := range m.Deferred {
 				reason = entry.Reason
@@ -146,7 +146,7 @@ func TestClaimedEpochHidesNothingFromItsOwner(t *testing.T) {
 	leaf := revtree.Leaf{Body: []byte(`{"channels":["crew-1"]}`), Channels: []string{"crew-1"}}
 	leaf.ID = document.ComputeRevisionID(revtree.RevisionID{}, false, leaf.Body, nil)
 	require.NoError(t, state.Edit(revtree.RevisionID{}, leaf, revtree.Options{DocumentID: "new", Writer: 5}))
-	if reason := f.openSession("tablet", databaseName, buildPushingHello()).pushChanges(buildChanges(t, "new", &state, false), protocol.Document{}); reason != "" {
+	if reason := f.openSession("tablet", databaseName, buildPushingHello()).pushChanges(buildChanges(t, "new", &state, false), &state); reason != "" {
 		t.Fatalf("the tablet's own document was deferred: %s", reason)
 	}
 	s := f.openSession("hub", databaseName, buildHello())

@@ -20,6 +20,7 @@ func TestImportOfADiscardFindsTheRenamedContentOfAStub(t *testing.T) {
 	})
 	require.NoError(t, err)
 	f.waitForRefusal(f.tablet1, "order-1")
+	f.withdrawRefusedEdit("order-1")
 	moved, err := f.hub1.Client().PutDocument(t.Context(), databaseName, "order-1", first, map[string]any{
 		"channels": []string{"crew-2"}, "_attachments": map[string]any{"renamed": map[string]any{"data": []byte("pixels")}},
 	})

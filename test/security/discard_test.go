@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -64,7 +65,8 @@ func TestDiscardCommandExportsAndRestoresTheUpstreamState(t *testing.T) {
 
 	t.Log("an administrator can still apply the export")
 	f.runOn(f.hub1, "", "import", databaseName, path)
-	f.waitForLeaves(f.tablet1, "order-1", later, refused)
+	f.waitForLeaves(f.hub2, "order-1", later, refused)
+	f.waitForLeaves(f.tablet1, "order-1") // The export's move applies too.
 }
 
 func TestEditThatADepotAcceptedIsDiscardedOnBothNodes(t *testing.T) {
@@ -122,6 +124,7 @@ func TestImportOfADiscardFindsTheRetainedContentOfAStub(t *testing.T) {
 	})
 	require.NoError(t, err)
 	f.waitForRefusal(f.tablet1, "order-1")
+	f.withdrawRefusedEdit("order-1")
 	moved := f.putPhoto(f.hub1, "order-1", first, "replaced", "crew-2")
 	path := filepath.Join(t.TempDir(), "export.json")
 	f.runOn(f.tablet1, "", "discard", databaseName, "order-1", path)
@@ -130,6 +133,8 @@ func TestImportOfADiscardFindsTheRetainedContentOfAStub(t *testing.T) {
 	t.Log("the stub gives the former crew no content, in that document or another")
 	export, err := os.ReadFile(path)
 	require.NoError(t, err)
+	// The exported request names crew-9, and its refusal would precede that of the stub.
+	export = regexp.MustCompile(`,"routing":\{.*?\}\}?,"_attachments"`).ReplaceAll(export, []byte(`},"_attachments"`))
 	formerCrew := f.newClient(f.hub1, client.Options{Token: f.readToken(f.tablet1)})
 	for _, id := range []string{"order-1", "order-2"} {
 		var results []struct {
@@ -149,4 +154,12 @@ func TestImportOfADiscardFindsTheRetainedContentOfAStub(t *testing.T) {
 	if content := base64.StdEncoding.EncodeToString([]byte("pixels")); !strings.Contains(string(imported), content) {
 		t.Errorf("the imported revision is %s, expected the data %q", imported, content)
 	}
+}
+
+// withdrawRefusedEdit keeps the refused edit of tablet-1 from the hubs. After a move it would merge as a conflict, from the tablet or from the quarantine.
+func (f *securedFleet) withdrawRefusedEdit(id string) {
+	f.setOnline(f.tablet1, false)
+	f.waitForQuarantine(f.hub2, id)
+	f.runOn(f.hub1, "", "quarantine", "discard", databaseName, f.waitForQuarantine(f.hub1, id)[id])
+	f.waitForQuarantine(f.hub2)
 }

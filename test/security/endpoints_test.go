@@ -24,10 +24,13 @@ const (
 // requiredLevels is the specification of who may call what: "METHODS pattern". It is written
 // independently of the route table, and a route without a row fails the test.
 var requiredLevels = map[level][]string{
-	levelAnonymous: {"GET /", "GET /_up", "GET,POST,DELETE /_session", "GET /_utils/{path}"},
+	levelAnonymous: {"GET /", "GET /_up", "GET,POST,DELETE /_session", "GET /_utils/{path}", "POST /_statements"},
 	levelAuthenticated: {
-		"GET /_uuids", "GET /_all_dbs", "POST /_renew", "POST /_attestation_key",
-		"GET,POST /_withdrawals", // These also need the grant to read _auth.
+		"GET /_uuids", "GET /_all_dbs", "POST /_renew",
+		"POST /_password_check", "POST /_device_reports", // These also need the grant to read _auth.
+		// These also need the role hub, or an admin.
+		"GET /_shards/replicas", "POST /_shards/state", "PUT /_shards/retention",
+		"POST /_shards/conversion", // This also needs the credential of a server.
 		// Not implemented: these answer 501 without touching a database.
 		"* /{db}/_temp_view", "* /{db}/_partition/{path}",
 		"* /{db}/_purge", "* /{db}/_local_docs/{path}", "* /{db}/_all_docs/queries", "* /{db}/_design_docs/queries",
@@ -41,18 +44,22 @@ var requiredLevels = map[level][]string{
 		"GET,PUT,DELETE,COPY /{db}/{id}", "GET,PUT,DELETE /{db}/{id}/{attachment}", "GET,PUT,DELETE,COPY /{db}/_local/{id}",
 		"POST /{db}/_bulk_docs", "POST /{db}/_bulk_get", "POST /{db}/_revs_diff", "POST /{db}/_missing_revs",
 		"GET,POST /{db}/_changes", "GET,POST /{db}/_all_docs", "GET,POST /{db}/_design_docs",
-		"POST /{db}/_find", "POST /{db}/_explain", "GET /{db}/_index",
+		"POST /{db}/_find", "POST /{db}/_count", "POST /{db}/_explain", "GET /{db}/_index",
 		"GET /{db}/_conflicts", "POST /{db}/_resolve/{id}", "GET /{db}/_tree/{id}", "GET /{db}/_sync", "GET /{db}/_attachment",
-		"POST /{db}/_channel_history", "POST /{db}/_rollback_report", // These also refuse a tablet.
+		"GET /{db}/_diff/{id}", "GET /{db}/_history/{id}", "POST /{db}/_revert/{id}", "GET /{db}/_policy",
+		"POST /{db}/_rollback_report", // These also refuse a tablet.
 	},
 	levelAdmin: {
-		"GET /_status", "GET /_utils/api/{path}", "GET /_active_tasks", "POST /_replicate", "PUT /_online", "POST /_acknowledge_damage", "GET /_backup", "GET /metrics", "GET /_debug/pprof/{path}",
-		"PUT,DELETE /{db}", "PUT /{db}/_revs_limit", "PUT /{db}/_security", "POST /{db}/_compact", "POST /{db}/_view_cleanup",
+		"GET /_status", "GET /_utils/api/{path}", "GET /_active_tasks", "POST /_replicate", "PUT /_online", "POST /_acknowledge_damage", "GET /_backup", "PUT /_backup/{id}", "GET /metrics", "GET /_debug/pprof/{path}",
+		"PUT,DELETE /{db}", "PUT /{db}/_revs_limit", "PUT /{db}/_policy", "PUT /{db}/_security", "POST /{db}/_compact", "POST /{db}/_view_cleanup",
 		"POST /{db}/_sync", "GET /{db}/_sync_status", "GET /{db}/_upload_status/{id}", "GET /{db}/_devices", "GET,PUT,DELETE /{db}/_link", "POST /{db}/_override_recovery",
 		"GET,DELETE /{db}/_refused/{id}", "POST /{db}/_index", "POST /{db}/_index/_bulk_delete", "DELETE /{db}/_index/{path}",
+		"GET /{db}/_quarantine", "GET,DELETE /{db}/_quarantine/{id}", "GET /{db}/_quarantine/{id}/{attachment}", "POST /{db}/_quarantine/{id}/_release",
 		"POST /_objects/migrate", "GET /_objects/holds", "DELETE /_objects/holds/{id}",
 		"PUT /{db}/_retained", "PUT /_attachments_paused", "GET /{db}/_pins", "PUT,DELETE /{db}/_pins/{id}",
 		"GET,POST /_credentials", "DELETE /_credentials/{id}", "GET,POST /_keys", "DELETE /_keys/{id}", "GET /_users", "PUT,DELETE /_users/{id}",
+		"GET /_groups", "POST /_groups/_move", "PUT,DELETE /_groups/{id}", "GET /_providers", "PUT,DELETE /_providers/{id}",
+		"GET /_shards", "POST /_shards/move", "POST /_shards/rebalance", "PUT,DELETE /_shards/hubs/{id}", "POST /_shards/drain/{id}",
 	},
 }
 
@@ -78,6 +85,23 @@ func (f *hubFixture) createUser(user auth.User) (password string) {
 	password = user.Name + "-password"
 	require.NoError(f.t, f.authenticator.PutUser(f.t.Context(), user, password))
 	return password
+}
+
+func TestMetricsCredentialReadsOnlyMetrics(t *testing.T) {
+	t.Parallel()
+	f := startHub(t)
+	issued, err := f.authenticator.Issue(auth.IssueRequest{Credentials: []auth.Credential{{Name: "prometheus", Role: auth.RoleMetrics}}})
+	require.NoError(t, err)
+	for _, route := range httpapi.ListRoutes() {
+		expectedStatus := http.StatusForbidden
+		if route.Pattern == "/metrics" || route.Pattern == "/_renew" {
+			expectedStatus = http.StatusOK
+		}
+		reply := f.send(buildBasicHeader("", issued[0].Token), route.Method, expandPattern(route.Pattern, databaseName, "own"), "")
+		if findRequiredLevel(t, route) != levelAnonymous && reply.status != expectedStatus {
+			t.Errorf("%s %s = %d, expected %d", route.Method, route.Pattern, reply.status, expectedStatus)
+		}
+	}
 }
 
 func TestEveryEndpointForEveryRole(t *testing.T) {
@@ -157,6 +181,7 @@ var probeBodies = map[string][]string{
 	"/{db}/_all_docs":     {`{"keys":["ID"]}`},
 	"/{db}/_design_docs":  {`{"keys":["ID"]}`},
 	"/{db}/_resolve/{id}": {`{"leaves":["REV"],"doc":{"channels":["crew-1"]}}`},
+	"/{db}/_revert/{id}":  {`{"rev":"REV"}`},
 	"/{db}/_local/{id}":   {`{"note":"overwritten"}`},
 }
 

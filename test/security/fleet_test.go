@@ -121,7 +121,7 @@ func TestTabletCannotPullAForeignDocumentThroughADepot(t *testing.T) {
 func TestRoamingTabletMovesOnlyItsOwnDocumentsThroughAForeignDepot(t *testing.T) {
 	t.Parallel()
 	f := startSecuredFleet(t)
-	token := f.runOn(f.hub1, "", "credential", "issue", "roaming", "--database", databaseName, "--read", "crew-7", "--write", "crew-7,crew-8")
+	token := f.runOn(f.hub1, "", "credential", "issue", "roaming", "--database", databaseName, "--read", "crew-7", "--write", "crew-7,crew-8", "--forwarders", "depot-1")
 	foreign := f.putDocument(f.hub1, "order-9", "", marker, "crew-9")
 	own := f.putDocument(f.hub1, "order-7", "", "open", "crew-7")
 	f.waitForLeaves(f.hub2, "order-7", own)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -47,4 +48,31 @@ func TestNodeWithTheDefaultRoleAndATabletTokenIsUp(t *testing.T) {
 	require.NoError(t, f.tablet1.Start(t.Context()))
 	f.waitForLeaves(f.tablet1, "order-1", revision)
 	require.NoError(t, f.tablet1.Client().DoJSON(t.Context(), http.MethodGet, "/_up", nil, nil))
+}
+
+func TestDeviceThatLeaksFeedsDoesNotLockOutAHub(t *testing.T) {
+	t.Parallel()
+	const maxConnections = 100
+	f := startSecuredFleet(t)
+	f.hub1.Config.HTTP.MaxConnections = maxConnections
+	require.NoError(t, f.hub1.Restart(t.Context()))
+	options := client.Options{Token: f.readToken(f.tablet1)}
+	f.waitForLogin(f.hub1, options, 0)
+	device, refusalCount := f.newClient(f.hub1, options), 0
+	for range 3 * maxConnections {
+		response, err := device.Do(t.Context(), http.MethodGet, "/orders/_changes?feed=continuous&heartbeat=1000", "", nil)
+		if remote.GetStatusCode(err) == http.StatusServiceUnavailable {
+			refusalCount++
+			continue
+		}
+		require.NoError(t, err)
+		t.Cleanup(func() { response.Body.Close() })
+	}
+	if refusalCount == 0 {
+		t.Errorf("no feed was refused, expected 503 past the credential's share of %d connections", maxConnections)
+	}
+
+	f.waitForLogin(f.hub1, client.Options{Token: f.readToken(f.tablet2)}, 0)
+	f.runOn(f.hub1, "", "credential", "revoke", "tablet-1")
+	f.waitForLogin(f.hub1, options, http.StatusUnauthorized)
 }

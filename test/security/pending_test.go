@@ -1,25 +1,39 @@
 package security_test
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
 
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/client"
+	"github.com/portmere/coppice/test/clustertest"
 	"github.com/portmere/coppice/test/require"
 )
+
+// waitForReview waits until the hub has either merged the pending tombstone of id, or put it into the quarantine.
+func (f *hubFixture) waitForReview(id string, expectedStatus int) {
+	f.t.Helper()
+	clustertest.WaitUntil(f.t, func() error {
+		if f.send(f.admin, "GET", "/orders/"+id, "").status == 200 && !strings.Contains(f.send(f.admin, "GET", "/orders/_quarantine?document="+id, "").body, `"refused":true`) {
+			return fmt.Errorf("the hub has not judged the tombstone of %s", id)
+		}
+		return nil
+	})
+	f.requireStatus(expectedStatus, f.admin, "GET", "/orders/"+id, "")
+}
 
 func TestRevocationDiscardsAPendingRevision(t *testing.T) {
 	f := startHub(t)
 	f.node.SetAuthenticator(f.authenticator)
 	for _, name := range []string{"tablet", "colleague"} {
-		f.requireStatus(403, f.getHeader(name), "PUT", "/orders/of-"+name+"?new_edits=false", `{"_deleted":true,"_revisions":{"start":2,"ids":["b","a"]}}`)
+		f.requireStatus(201, f.getHeader(name), "PUT", "/orders/of-"+name+"?new_edits=false", `{"_deleted":true,"_revisions":{"start":2,"ids":["b","a"]}}`)
 	}
 	require.NoError(t, f.authenticator.Revoke("tablet", false))
 	for name, expectedStatus := range map[string]int{"tablet": 200, "colleague": 404} {
 		f.requireStatus(201, f.admin, "PUT", "/orders/of-"+name+"?new_edits=false", `{"_rev":"1-a","channels":["crew-1"]}`)
-		f.requireStatus(expectedStatus, f.admin, "GET", "/orders/of-"+name, "")
+		f.waitForReview("of-"+name, expectedStatus)
 	}
 }
 
@@ -29,7 +43,7 @@ func TestPendingRevisionOutlastsAPasswordButNotAGrant(t *testing.T) {
 	for name, expectedStatus := range map[string]int{"new-password": 404, "lost-grant": 200, "removed": 200, "recreated": 200} {
 		user := auth.User{Name: name, Grants: buildGrants([]string{"crew-1"}, "crew-1")}
 		require.NoError(t, f.authenticator.PutUser(t.Context(), user, "first-password"))
-		f.requireStatus(403, buildBasicHeader(name, "first-password"), "PUT", "/orders/"+name+"?new_edits=false", `{"_deleted":true,"_revisions":{"start":2,"ids":["b","a"]}}`)
+		f.requireStatus(201, buildBasicHeader(name, "first-password"), "PUT", "/orders/"+name+"?new_edits=false", `{"_deleted":true,"_revisions":{"start":2,"ids":["b","a"]}}`)
 		switch name {
 		case "lost-grant":
 			user.Grants = buildGrants([]string{"crew-1"})
@@ -40,7 +54,7 @@ func TestPendingRevisionOutlastsAPasswordButNotAGrant(t *testing.T) {
 			require.NoError(t, f.authenticator.PutUser(t.Context(), user, "second-password"))
 		}
 		f.requireStatus(201, f.admin, "PUT", "/orders/"+name+"?new_edits=false", `{"_rev":"1-a","channels":["crew-1"]}`)
-		f.requireStatus(expectedStatus, f.admin, "GET", "/orders/"+name, "")
+		f.waitForReview(name, expectedStatus)
 	}
 }
 
@@ -53,8 +67,8 @@ func TestDepotForwardsARoamingStockDevicesPendingRevisions(t *testing.T) {
 		members["_id"], members["_revisions"] = id, map[string]any{"start": 2, "ids": []string{"offline", strings.TrimPrefix(parent, "1-")}}
 		var rows []map[string]any
 		require.NoError(t, device.DoJSON(t.Context(), http.MethodPost, "/orders/_bulk_docs", map[string]any{"new_edits": false, "docs": []any{members}}, &rows))
-		if len(rows) != 1 || rows[0]["error"] != "forbidden" {
-			t.Fatalf("the push of %s got %v, expected a forbidden row", id, rows)
+		if len(rows) != 0 {
+			t.Fatalf("the push of %s got %v, expected the depot to acknowledge it", id, rows)
 		}
 	}
 	foreign := f.putDocument(f.hub1, "foreign", "", "", "crew-4")
@@ -63,6 +77,6 @@ func TestDepotForwardsARoamingStockDevicesPendingRevisions(t *testing.T) {
 	pushRevision("edited", f.putDocument(f.hub1, "edited", "", "", "crew-3", "office"), map[string]any{"channels": []string{"crew-3", "office"}})
 	f.waitForLeaves(f.hub1, "deleted")
 	f.waitForLeaves(f.hub1, "edited", "2-offline")
-	require.NoError(t, f.depot.Client().DoJSON(t.Context(), http.MethodPost, "/orders/_sync", nil, nil))
+	f.waitForQuarantine(f.hub2, "foreign")
 	f.waitForLeaves(f.hub1, "foreign", foreign)
 }

@@ -39,7 +39,7 @@ func (f *securedFleet) replaceTablet1(server *cluster.Node, crew, write string) 
 	return token
 }
 
-// The depot does not hold crew-7, so the hub needs the tablet's attestation for the move to archive.
+// The depot does not hold crew-7, so the hub accepts the move to archive only because the depot is the tablet's forwarder.
 func TestOfflineEditsUploadAfterTheCredentialIsReplaced(t *testing.T) {
 	t.Parallel()
 	for _, serverName := range []string{"hub", "depot"} {
@@ -83,12 +83,16 @@ func TestOfflineEditsUploadAfterTheCredentialIsReplaced(t *testing.T) {
 			}
 			f.putDocument(f.tablet1, "late", "", "new", "crew-7")
 			f.waitForRefusal(f.tablet1, "late")
+			// The former grants are still in effect on hub-2, which must not apply them to the record.
+			f.waitForQuarantine(f.hub2, "late")
+			f.waitForLeaves(f.hub2, "later", f.putDocument(f.tablet1, "later", "", "new", "crew-2"))
+			f.waitForQuarantine(f.hub2, "late")
 			f.waitForLeaves(server, "late")
 		})
 	}
 }
 
-// The depot does not hold crew-7, and the history that the tablet attests includes the mistyped channel.
+// The depot does not hold crew-7, and the tablet's requests include the mistyped channel.
 func TestCorrectedReassignmentUploadsThroughADepotThatLacksTheDocument(t *testing.T) {
 	t.Parallel()
 	f := startSecuredFleet(t)

@@ -101,6 +101,9 @@ func TestSecretsNeverAppearInOutput(t *testing.T) {
 	if len(keys.SigningSeeds) == 0 {
 		t.Error("the hub's secrets file has no signing key")
 	}
+	identity, err := os.ReadFile(filepath.Join(f.hub1.Config.Data, auth.IdentityFileName))
+	require.NoError(t, err)
+	secrets = append(secrets, strings.Split(string(identity), "\n")[1])
 	for name, output := range outputs {
 		for _, secret := range append(secrets, keys.SigningSeeds...) {
 			if index := strings.Index(output, secret); index >= 0 {

@@ -17,6 +17,7 @@ import (
 	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/replicate/transport"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/routing"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -110,8 +111,19 @@ func (s *rawSession) requireNoMarker() {
 	}
 }
 
-// push offers one document, answers each request for it, and returns why it was deferred, or "".
+// push offers one document, answers each request with it, and returns why it was deferred, or "".
 func (s *rawSession) push(id string, document protocol.Document) (reason string) {
+	s.t.Helper()
+	return s.pushAnswers(id, func([]byte) protocol.Document { return document })
+}
+
+// pushState is push with the transfer of state for each request's have set.
+func (s *rawSession) pushState(id string, state *revtree.State) (reason string) {
+	s.t.Helper()
+	return s.pushAnswers(id, func(haveSet []byte) protocol.Document { return encodeTransfer(s.t, state, haveSet) })
+}
+
+func (s *rawSession) pushAnswers(id string, answer func(haveSet []byte) protocol.Document) (reason string) {
 	s.t.Helper()
 	s.send(&protocol.Offers{Offers: []protocol.Offer{{ID: id, Digest: 1}}, Through: math.MaxUint64, HighWatermark: math.MaxUint64, Complete: true})
 	for {
@@ -119,7 +131,7 @@ func (s *rawSession) push(id string, document protocol.Document) (reason string)
 		case *protocol.Close:
 			s.t.Fatal(m)
 		case *protocol.Request:
-			s.send(&protocol.Documents{Documents: []protocol.Document{document}})
+			s.answerRequest(m, answer)
 		case *protocol.Acknowledgement:
 			for _, entry := range m.Deferred {
 				if entry.ID == id {
@@ -148,11 +160,41 @@ func buildState(t *testing.T, writer revtree.WriterID, body string, channels ...
 	return &state
 }
 
-func buildTransfer(t *testing.T, writer revtree.WriterID, body string, channels ...string) protocol.Document {
+func encodeTransfer(t *testing.T, state *revtree.State, haveSet []byte) protocol.Document {
 	t.Helper()
-	data, err := revtree.AppendTransfer(nil, buildState(t, writer, body, channels...), nil, revtree.TransferOptions{})
+	data, err := revtree.AppendTransfer(nil, state, haveSet, revtree.TransferOptions{})
 	require.NoError(t, err)
+	if revtree.RequestsFingerprints(haveSet) {
+		data, err = revtree.AppendFingerprintTransfer(nil, data, haveSet, nil, revtree.StoredFingerprints{}, nil)
+		require.NoError(t, err)
+	}
 	return protocol.Document{Kind: protocol.KindTransfer, Data: data}
+}
+
+func (s *rawSession) answerRequest(request *protocol.Request, answer func(haveSet []byte) protocol.Document) {
+	s.t.Helper()
+	var reply protocol.Documents
+	for _, item := range request.Items {
+		reply.Documents = append(reply.Documents, answer(item.HaveSet))
+	}
+	s.send(&reply)
+}
+
+// listForgedRoutings returns the ways in which a push can claim channels for a document whose routing is stored.
+func listForgedRoutings(stored routing.State, author string, channels []string) map[string]routing.State {
+	creation := routing.Assignment{Channels: channels, Author: author, IsReadByAuthor: true, IsFinal: true}
+	forged := map[string]routing.State{
+		"release 0.4.0":    {},
+		"request":          {Requests: []routing.Assignment{{Channels: channels}}},
+		"earlier creation": {History: channels, Assignments: []routing.Assignment{creation}},
+	}
+	for name, isFinal := range map[string]bool{"provisional move": false, "final move": true} {
+		if current := stored.Current(); stored.IsAssigned() {
+			move := routing.Assignment{Number: current.Number + 1, Source: current.Channels, Channels: channels, Author: author, IsFinal: isFinal}
+			forged[name] = routing.Join(stored, routing.State{History: channels, Assignments: []routing.Assignment{stored.Assignments[0], move}})
+		}
+	}
+	return forged
 }
 
 func TestSyncSendsNothingOutsideTheGrants(t *testing.T) {
@@ -206,12 +248,12 @@ func TestSyncRefusesForgedDocuments(t *testing.T) {
 		channels             []string
 		expectedReason       string
 	}{
-		"summary covers a foreign leaf":     {"tablet", "foreign", `{"channels":["depot-1"]}`, []string{"depot-1"}, "outside the granted"},
-		"foreign document into own channel": {"tablet", "foreign", ownBody, []string{"crew-1"}, "outside the granted"},
+		"summary covers a foreign leaf":     {"tablet", "foreign", `{"channels":["depot-1"]}`, []string{"depot-1"}, "forbidden"},
+		"foreign document into own channel": {"tablet", "foreign", ownBody, []string{"crew-1"}, "forbidden"},
 		"the same, forwarded by a depot":    {"depot", "foreign", ownBody, []string{"crew-1"}, "forbidden"},
-		"deleted foreign document":          {"tablet", "foreign-deleted", ownBody, []string{"crew-1"}, "outside the granted"},
-		"document without channels":         {"tablet", "foreign-unrouted", ownBody, []string{"crew-1"}, "outside the granted"},
-		"channel without a grant":           {"tablet", "new", `{"channels":["crew-2"]}`, []string{"crew-2"}, "no write grant"},
+		"deleted foreign document":          {"tablet", "foreign-deleted", ownBody, []string{"crew-1"}, "forbidden"},
+		"document without channels":         {"tablet", "foreign-unrouted", ownBody, []string{"crew-1"}, "forbidden"},
+		"channel without a grant":           {"tablet", "new", `{"channels":["crew-2"]}`, []string{"crew-2"}, `no write grant for channel "crew-2"`},
 		"channels differ from the body":     {"tablet", "new", `{"channels":["crew-2"]}`, []string{"crew-1"}, "differ"},
 		"body is not JSON":                  {"depot", "new", `{"channels":["crew-1"]`, []string{"crew-1"}, "JSON"},
 		"body has a special member":         {"tablet", "new", `{"_id":"x","channels":["crew-1"]}`, []string{"crew-1"}, "special members"},
@@ -221,22 +263,28 @@ func TestSyncRefusesForgedDocuments(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := startHub(t)
 			verifyUnchanged := f.guardForeignDocuments()
-			writer := f.loadState("own").VersionVector()[0].Writer
-			document := buildTransfer(t, writer, test.body, test.channels...)
-			s := f.openSession(test.credential, databaseName, buildHello())
-			document.ID = test.id
-			s.send(&protocol.Documents{Unsolicited: true, Documents: []protocol.Document{document}})
-			if reason := s.push(test.id, document); !strings.Contains(reason, test.expectedReason) {
-				t.Errorf("deferred with reason %q, expected %q", reason, test.expectedReason)
+			var stored routing.State
+			if test.id == "own" || slices.Contains(foreignIDs, test.id) {
+				stored = f.loadState(test.id).Routing()
 			}
-			pushing, changes := f.openSession(test.credential, databaseName, buildPushingHello()), buildChanges(t, test.id, buildState(t, writer, test.body, test.channels...), false)
-			if reason := pushing.pushChanges(changes, document); !strings.Contains(reason, test.expectedReason) {
-				t.Errorf("the pushed entry was deferred with reason %q, expected %q", reason, test.expectedReason)
+			for claim, forged := range listForgedRoutings(stored, test.credential, test.channels) {
+				state := buildState(t, f.loadState("own").VersionVector()[0].Writer, test.body, test.channels...)
+				state.SetRouting(forged)
+				s, document := f.openSession(test.credential, databaseName, buildHello()), encodeTransfer(t, state, nil)
+				document.ID = test.id
+				s.send(&protocol.Documents{Unsolicited: true, Documents: []protocol.Document{document}})
+				if reason := s.pushState(test.id, state); !strings.Contains(reason, test.expectedReason) {
+					t.Errorf("%s: deferred with reason %q, expected %q", claim, reason, test.expectedReason)
+				}
+				pushing := f.openSession(test.credential, databaseName, buildPushingHello())
+				if reason := pushing.pushChanges(buildChanges(t, test.id, state, false), state); !strings.Contains(reason, test.expectedReason) {
+					t.Errorf("%s: the pushed entry was deferred with reason %q, expected %q", claim, reason, test.expectedReason)
+				}
+				pushing.requireNoMarker()
+				s.requireNoMarker()
+				verifyUnchanged(claim)
+				f.requireStatus(404, f.admin, "GET", "/orders/new", "")
 			}
-			pushing.requireNoMarker()
-			verifyUnchanged("the transfer")
-			f.requireStatus(404, f.admin, "GET", "/orders/new", "")
-			s.requireNoMarker()
 		})
 	}
 }
@@ -245,8 +293,8 @@ func TestForgedVersionVectorInOwnDocumentLeavesTheHubWorking(t *testing.T) {
 	t.Parallel()
 	f := startHub(t)
 	verifyUnchanged := f.guardForeignDocuments()
-	forged := buildTransfer(t, f.loadState("own").VersionVector()[0].Writer, `{"channels":["crew-1"]}`, "crew-1")
-	if reason := f.openSession("tablet", databaseName, buildHello()).push("own", forged); reason != "" {
+	forged := buildState(t, f.loadState("own").VersionVector()[0].Writer, `{"channels":["crew-1"]}`, "crew-1")
+	if reason := f.openSession("tablet", databaseName, buildHello()).pushState("own", forged); reason != "" {
 		t.Fatalf("the tablet's own document was deferred: %s", reason)
 	}
 	verifyUnchanged("the forged summary")
@@ -300,7 +348,7 @@ func TestSystemDatabaseOverSync(t *testing.T) {
 	}
 	for credential, isRefusalExpected := range map[string]bool{"depot": true, "hub": false} {
 		s := f.openSession(credential, auth.DatabaseName, buildHello())
-		reason := s.push(fmt.Sprint("user:by-", credential), buildTransfer(t, 5, `{"admin":true}`))
+		reason := s.pushState(fmt.Sprint("user:by-", credential), buildState(t, 5, `{"admin":true}`))
 		if (reason != "") != isRefusalExpected {
 			t.Errorf("%s wrote a user: deferred = %q, expected a refusal = %t", credential, reason, isRefusalExpected)
 		}

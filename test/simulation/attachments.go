@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 
+	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/simulation/model"
@@ -76,7 +77,7 @@ func (p *process) checkAttachments(handle *store.Handle, d *document, o *observa
 			content, readErr := readAttachment(handle, d.ID, attachment.SHA256)
 			// checkMissingContent judges ErrContentMissing once every holder is connected.
 			isMissing := errors.Is(readErr, store.ErrContentMissing)
-			if isMissing && !p.fleet.mayHaveLostContent() {
+			if isMissing && !p.mayLackReadAccess(readErr) && !p.fleet.mayHaveLostContent() {
 				p.reportFailure("%s: attachment %s of leaf %v is missing, although no fault has destroyed content", d.ID, attachment.Name, leaf)
 			}
 			if isMissing || errors.Is(readErr, store.ErrNotDownloaded) && p.wasOnDemand.Load() {
@@ -87,6 +88,9 @@ func (p *process) checkAttachments(handle *store.Handle, d *document, o *observa
 					p.reportFailure("%s: wrong content of attachment %s of leaf %v", d.ID, attachment.Name, leaf)
 				}
 				continue
+			}
+			if errors.Is(readErr, blob.ErrUnavailable) && p.fleet.objectFaultCount.Load() > 0 {
+				return false
 			}
 			current, _, err := readState(handle, d.ID)
 			if p.checkError("read "+d.ID, err) && current.sequence == o.sequence && !isClosed(p.stopping) && !p.isDamaged.Load() && !errors.Is(readErr, store.ErrUnavailable) {

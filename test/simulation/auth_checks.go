@@ -17,9 +17,9 @@ type device struct {
 	// tokens holds the issued token and its renewals.
 	tokens    []auth.IssuedCredential
 	isRevoked bool
-	// signerToken is signed by the key that signed the revocation, so a hub that accepts it can verify that.
-	signerToken string
-	// isEstablished tells that every hub has shown the revocation, and that one has held it ever since.
+	// isRecordNeeded tells that the issuer had an empty disk, so that the token does not outlast every copy of its key.
+	isRecordNeeded bool
+	// isEstablished tells that every hub has shown the revocation, and that hasWitnessOf has held ever since.
 	isEstablished bool
 }
 
@@ -62,15 +62,19 @@ func (s *authServer) checkToken(d *device, token auth.IssuedCredential) {
 	}
 }
 
-func (f *authFleet) forgetLostRevocations() {
-	for _, d := range f.devices {
-		if !slices.ContainsFunc(f.hubs, func(hub *authServer) bool { return hub.refused[d] }) {
-			d.isEstablished = false
-			for _, s := range f.servers {
-				delete(s.mustRefuse, d)
-			}
-		}
-	}
+// hasWitnessOf tells whether a hub holds the revocation of d, or else every depot that a restored hub could rely on.
+func (f *authFleet) hasWitnessOf(d *device) bool {
+	depots := f.servers[len(f.hubs):]
+	return slices.ContainsFunc(f.hubs, func(hub *authServer) bool { return hub.refused[d] }) ||
+		len(depots) > 0 && !slices.ContainsFunc(depots, func(depot *authServer) bool { return !depot.refused[d] })
+}
+
+// hasStaleUpstream tells whether s can catch up from a depot that the revocation of d has not reached.
+func (s *authServer) hasStaleUpstream(d *device) bool {
+	return slices.ContainsFunc(s.link.Upstreams, func(url string) bool {
+		upstream := s.fleet.serversByName[strings.TrimPrefix(url, "https://")]
+		return upstream.role == node.RoleDepot && !upstream.refused[d]
+	})
 }
 
 // waitUntilServersAgree needs no operator: it overrides nothing and issues no token.
@@ -86,8 +90,8 @@ func (f *authFleet) waitUntilServersAgree() time.Duration {
 	return 0
 }
 
-// checkServerAgreement requires every server to be up, to judge each token like the first hub, and to
-// apply each revocation that a hub holds, or that a depot holds and the hubs can verify.
+// checkServerAgreement requires every server to be up, to accept each valid token, and to
+// apply each revocation that any server holds.
 func (f *authFleet) checkServerAgreement() error {
 	for _, s := range f.servers {
 		if status, reply := s.sendRequest("", http.MethodGet, "/_up", ""); status != http.StatusOK || !s.acceptsToken(f.fleetToken) {
@@ -98,16 +102,15 @@ func (f *authFleet) checkServerAgreement() error {
 		}
 	}
 	for _, d := range f.devices {
-		isHeld := slices.ContainsFunc(f.servers, func(s *authServer) bool {
-			return s.refused[d] && (s.role == node.RoleHub || f.hubs[0].acceptsToken(d.signerToken))
-		})
+		isHeld := slices.ContainsFunc(f.servers, func(s *authServer) bool { return s.refused[d] })
 		for _, token := range d.tokens {
-			isValid := f.hubs[0].acceptsToken(token.Token)
+			isValid := time.Now().Before(token.ExpiresAt) && !d.isRevoked && (!d.isRecordNeeded || f.hubs[0].acceptsToken(token.Token))
 			for _, s := range f.servers {
 				if isAccepted := s.acceptsToken(token.Token); isAccepted && isHeld {
 					return fmt.Errorf("%s accepts %s, whose revocation a server holds", s.name, d.name)
-				} else if !isAccepted && isValid && !d.isRevoked {
-					return fmt.Errorf("%s refuses the valid token of %s", s.name, d.name)
+				} else if !isAccepted && isValid {
+					_, reply := s.presentToken(token.Token)
+					return fmt.Errorf("%s refuses the valid token of %s: %s", s.name, d.name, reply)
 				}
 			}
 		}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/auth"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -29,16 +28,15 @@ func TestHubRenewsItsExpiredTokenUnlessItWasRevoked(t *testing.T) {
 }
 
 func TestRestoredHubsWithExpiredTokensRecover(t *testing.T) {
-	knownbug.ExpectFailure(t, 300, "GET /orders on hub0: 503")
 	runAuthScenario(t, 2, func(t *testing.T, f *authFleet, _ *authServer) {
 		for _, hub := range f.hubs {
-			hub.link.Token = f.requestToken(hub, hub.name+"-short-lived", auth.RoleHub, time.Second).Token
+			hub.link.Token = f.requestToken(hub, hub.name+"-short-lived", auth.RoleHub, time.Hour).Token
 			hub.takeBackup()
 		}
 		for _, hub := range f.hubs {
 			hub.replaceDisk(hub.backup)
 		}
-		time.Sleep(quietTime)
+		time.Sleep(2 * time.Hour)
 		for _, hub := range f.hubs {
 			hub.startProcess()
 		}

@@ -32,7 +32,7 @@ func runAuthentication(base *fleet, random *rand.Rand) time.Duration {
 	defer f.stopServers()
 	steps := []func(*authServer){
 		f.issueToken, f.issueToken, f.revokeToken, f.revokeToken, f.renewToken, f.backUpServer, f.isolateServer,
-		(*authServer).losePower, f.loseDisk, f.loseDisk, f.loseHubDisks,
+		(*authServer).losePower, f.loseDisk, f.loseDisk, f.loseHubDisks, f.rotateKey,
 	}
 	for range min(c.StepCount, 60) {
 		for _, s := range f.servers {
@@ -103,6 +103,7 @@ func (f *authFleet) createServers() {
 	}
 	issuer.takeBackup()
 	issuer.losePower()
+	time.Sleep(time.Millisecond) // No other hub's key is as old as those of the backup.
 }
 
 // requestToken returns no token if hub refuses.
@@ -119,7 +120,8 @@ func (f *authFleet) requestToken(hub *authServer, name string, role auth.Role, l
 }
 
 func (f *authFleet) issueToken(s *authServer) {
-	d := &device{name: fmt.Sprint("device", len(f.devices))}
+	_, err := s.process.authenticator.VerifyToken(f.fleetToken)
+	d := &device{name: fmt.Sprint("device", len(f.devices)), isRecordNeeded: auth.IsRecordMissing(err)}
 	lifetime := pickOne(f.random, 30*time.Second, auth.DefaultLifetime, auth.DefaultLifetime)
 	if token := f.requestToken(s, d.name, pickOne(f.random, auth.RoleTablet, auth.RoleHub), lifetime); token.Token != "" {
 		d.tokens, f.devices = append(d.tokens, token), append(f.devices, d)
@@ -135,7 +137,6 @@ func (f *authFleet) revokeToken(s *authServer) {
 	d := f.devices[index]
 	if status, _ := s.sendRequest("", http.MethodDelete, "/_credentials/"+d.name+"?force=true", ""); status == http.StatusOK {
 		d.isRevoked, s.refused[d] = true, true
-		d.signerToken = f.requestToken(s, d.name+"-signer", auth.RoleTablet, auth.DefaultLifetime).Token
 		f.recordStep(s, "revoked token", d.name)
 	}
 }
@@ -183,7 +184,12 @@ func (f *authFleet) loseDisk(s *authServer) {
 	}
 	s.replaceDisk(backup)
 	f.countEvent("lost disk")
-	f.forgetLostRevocations()
+	for _, d := range f.devices {
+		d.isEstablished = d.isEstablished && f.hasWitnessOf(d)
+		for _, server := range f.servers {
+			server.mustRefuse[d] = server.mustRefuse[d] && d.isEstablished && !server.hasStaleUpstream(d)
+		}
+	}
 }
 
 // loseHubDisks leaves survivor, which is down meanwhile, as the only server that is sure to be current.
@@ -193,5 +199,11 @@ func (f *authFleet) loseHubDisks(survivor *authServer) {
 		if hub != survivor {
 			f.loseDisk(hub)
 		}
+	}
+}
+
+func (f *authFleet) rotateKey(s *authServer) {
+	if status, _ := s.sendRequest("", http.MethodPost, "/_keys", ""); status == http.StatusCreated {
+		f.recordStep(s, "rotated key", s.name)
 	}
 }

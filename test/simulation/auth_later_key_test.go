@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/auth"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -53,7 +52,6 @@ func TestRestoredHubAdmitsADepotWhoseTokenHasALaterKey(t *testing.T) {
 }
 
 func TestRestoredHubAdmitsANewDepotWhoseTokenHasALaterKey(t *testing.T) {
-	knownbug.ExpectFailure(t, 221, "signing key is not known")
 	checkDepotTokenOfLaterKey(t, true, false)
 }
 

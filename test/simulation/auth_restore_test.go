@@ -19,6 +19,16 @@ func (s *authServer) restoreBackup() {
 	time.Sleep(quietTime)
 }
 
+// restoreWithoutDepot restores the hub while depot is down, and then starts that.
+func (s *authServer) restoreWithoutDepot(t *testing.T, depot *authServer) {
+	t.Helper()
+	depot.losePower()
+	s.restoreBackup()
+	s.requireReply(t, s.fleet.fleetToken, "GET /orders", http.StatusServiceUnavailable, "revocations that depots hold")
+	depot.startProcess()
+	time.Sleep(quietTime)
+}
+
 // replaceCredential returns a token that reads and writes channels.
 func (s *authServer) replaceCredential(t *testing.T, name string, lifetime time.Duration, channels ...string) string {
 	t.Helper()
@@ -38,7 +48,7 @@ func (s *authServer) describeUser(name, password string) string {
 	return fmt.Sprint("admin=", principal.Admin)
 }
 
-func TestDepotFollowsTheUsersOfItsRestoredHub(t *testing.T) {
+func TestRestoredHubGetsItsUsersFromADepot(t *testing.T) {
 	const firstPassword, password = "first-password", "second-password"
 	runAuthScenario(t, 1, func(t *testing.T, _ *authFleet, depot *authServer) {
 		hub := depot.fleet.hubs[0]
@@ -52,7 +62,8 @@ func TestDepotFollowsTheUsersOfItsRestoredHub(t *testing.T) {
 		hub.takeBackup()
 		putUser("promoted", true, "")
 		putUser("new-password", true, password)
-		putUser("created", true, password)
+		putUser("created", true, password) // No depot holds the hash of an admin.
+		putUser("clerk", false, password)
 		time.Sleep(time.Second)
 		hub.restoreBackup()
 
@@ -64,7 +75,7 @@ func TestDepotFollowsTheUsersOfItsRestoredHub(t *testing.T) {
 				}
 			}
 		}
-		requireUsers(map[string]string{"unchanged": "admin=true", "promoted": "admin=false", "new-password": "refused", "created": "refused"})
+		requireUsers(map[string]string{"unchanged": "admin=true", "promoted": "admin=true", "new-password": "refused", "created": "refused", "clerk": "admin=false"})
 		putUser("new-password", false, password)
 		putUser("created", false, password)
 		time.Sleep(quietTime)
@@ -82,7 +93,7 @@ func TestRestoredHubRebuildsACredentialFromItsToken(t *testing.T) {
 		hub.replaceCredential(t, "moved", 0, "crew-2")
 		hub.requireReply(t, "", "DELETE /_credentials/reissued", http.StatusOK, "")
 		tokens := map[string]string{"crew-2 crew-1": hub.replaceCredential(t, "moved", 0, "crew-3"), "": hub.replaceCredential(t, "reissued", 0, "crew-2")}
-		hub.restoreBackup()
+		hub.restoreWithoutDepot(t, depot)
 
 		for expected, token := range tokens {
 			hub.requireReply(t, token, "GET /orders", http.StatusOK, "")
@@ -121,7 +132,7 @@ func TestRestoredHubGetsTheGrantsOfADigestFromADepot(t *testing.T) {
 	})
 }
 
-func TestLinkReturnsToAnEarlierTokenIfTheKeyOfItsRenewalIsLost(t *testing.T) {
+func TestLinkStaysConnectedIfTheKeyOfItsRenewalIsLost(t *testing.T) {
 	const lifetime = time.Hour
 	runAuthScenario(t, 1, func(t *testing.T, f *authFleet, depot *authServer) {
 		hub := f.hubs[0]
@@ -161,13 +172,17 @@ func TestDepotThatMissesTwoRestoresFollowsTheUsersOfItsHub(t *testing.T) {
 		hub.restoreBackup()
 		depot.startProcess()
 		time.Sleep(quietTime)
-		if description := depot.describeUser("clerk", password); description != "admin=true" {
-			t.Errorf("the user is %s on the depot, expected admin=true", description)
+		// The lost change has withdrawn a password, so the concurrent one adds no right until it is repeated.
+		for _, expected := range []string{"admin=false", "admin=true"} {
+			if onHub, onDepot := hub.describeUser("clerk", password), depot.describeUser("clerk", password); onHub != expected || onDepot != expected {
+				t.Errorf("the user is %s on the hub and %s on the depot, expected %s", onHub, onDepot, expected)
+			}
+			putUser(true, "")
 		}
 	})
 }
 
-func TestRestoredHubSupersedesNoUserBeforeEveryPeerHasDelivered(t *testing.T) {
+func TestAdminOutlastsARestoreOnlyIfAHubHoldsItsPasswordHash(t *testing.T) {
 	const password = "first-password"
 	for peerState, expected := range map[string]string{"intact": "admin=true", "restored": "refused", "unlinked": "refused"} {
 		t.Run(peerState, func(t *testing.T) {
@@ -205,19 +220,6 @@ func TestRestoredHubSupersedesNoUserBeforeEveryPeerHasDelivered(t *testing.T) {
 	}
 }
 
-func TestHubThatHasLostNothingConfirmsNoUnverifiableRevocation(t *testing.T) {
-	runAuthScenario(t, 2, func(t *testing.T, f *authFleet, _ *authServer) {
-		hub := f.hubs[1]
-		depotToken := f.requestToken(hub, "late-depot", auth.RoleDepot, time.Hour).Token
-		forged := fmt.Sprintf(`{"withdrawals":[{"record":"revocation:fleet","before_ms":%d,"key_id":"unknown","signature":""}],"last":true}`, time.Now().UnixMilli())
-		if status, reply := hub.sendRequest(depotToken, http.MethodPost, auth.SignedRevocationsPath, forged); status != http.StatusOK {
-			t.Fatalf("POST %s: %d %s", auth.SignedRevocationsPath, status, reply)
-		}
-		hub.requireReply(t, f.fleetToken, "GET /orders", http.StatusOK, "")
-		hub.requireReply(t, "", "DELETE /_keys/0123456789abcdef", http.StatusNotFound, "")
-	})
-}
-
 func TestHubWithAReplacedDiskAcceptsTheRevocationOfALostKey(t *testing.T) {
 	runAuthScenario(t, 2, func(t *testing.T, f *authFleet, depot *authServer) {
 		peer, hub := f.hubs[0], f.hubs[1]
@@ -239,7 +241,7 @@ func TestHubWithAReplacedDiskAcceptsTheRevocationOfALostKey(t *testing.T) {
 	})
 }
 
-func TestRestoredHubsReturnToEarlierTokensWhileTheyWaitForEachOther(t *testing.T) {
+func TestRestoredHubsAcceptTokensOfLostKeysWhileTheyWaitForEachOther(t *testing.T) {
 	const lifetime = time.Hour
 	runAuthScenario(t, 2, func(t *testing.T, f *authFleet, _ *authServer) {
 		for _, hub := range f.hubs {
@@ -265,7 +267,7 @@ func TestRestoredHubsReturnToEarlierTokensWhileTheyWaitForEachOther(t *testing.T
 		time.Sleep(lifetime * 2 / 5)
 		for _, hub := range f.hubs {
 			// As after a renewal that TOKEN_FILE.renewed has kept.
-			hub.earlierTokens, hub.link.Token = []string{hub.link.Token}, hub.readRenewedToken(t)
+			hub.link.Token = hub.readRenewedToken(t)
 		}
 		restoreHubs()
 		for _, hub := range f.hubs {

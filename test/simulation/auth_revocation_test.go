@@ -9,7 +9,7 @@ import (
 	"github.com/portmere/coppice/internal/auth"
 )
 
-func TestRestoredHubAcceptsTheRevocationOfALostKeyOnce(t *testing.T) {
+func TestRestoredHubAcceptsOnlySignedRevocationsFromADepot(t *testing.T) {
 	runAuthScenario(t, 1, func(t *testing.T, f *authFleet, depot *authServer) {
 		hub := f.hubs[0]
 		other := f.requestToken(hub, "other", auth.RoleTablet, 24*time.Hour).Token
@@ -29,9 +29,9 @@ func TestRestoredHubAcceptsTheRevocationOfALostKeyOnce(t *testing.T) {
 		time.Sleep(quietTime)
 		hub.requireReply(t, f.fleetToken, "GET /orders", http.StatusUnauthorized, "was revoked")
 
-		forged := fmt.Sprintf(`{"withdrawals":[{"record":"revocation:other","before_ms":%d,"key_id":"unknown","signature":""}],"last":true}`, time.Now().UnixMilli())
-		if status, reply := hub.sendRequest(depot.link.Token, http.MethodPost, auth.SignedRevocationsPath, forged); status != http.StatusOK {
-			t.Fatalf("POST %s: %d %s", auth.SignedRevocationsPath, status, reply)
+		forged := fmt.Sprintf(`{"statements":[{"record":"revocation:other","body":{"enrolled_before_ms":%d}}],"last":true}`, time.Now().UnixMilli())
+		if status, reply := hub.sendRequest(depot.link.Token, http.MethodPost, auth.StatementsPath, forged); status != http.StatusOK {
+			t.Fatalf("POST %s: %d %s", auth.StatementsPath, status, reply)
 		}
 		hub.requireReply(t, other, "GET /orders", http.StatusOK, "")
 	})

@@ -29,6 +29,7 @@ func TestDepotTellsTheOnlyHubThatItsDiskIsOld(t *testing.T) {
 				if test.restartsAfterSnapshot {
 					hub.losePower()
 					hub.startProcess()
+					time.Sleep(quietTime)
 				}
 				if status, reply := hub.sendRequest("", http.MethodPut, "/orders/later", "{}"); status != http.StatusCreated {
 					t.Fatalf("PUT /orders/later: %d %s, expected 201", status, reply)

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
+	"log/slog"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -28,9 +30,6 @@ const adminPassword = "admin-password"
 
 // authServer is a hub or a depot behind the real HTTP API. Only the goroutine of the steps changes it.
 type authServer struct {
-	// earlierTokens is node.Options.EarlierTokens.
-	earlierTokens []string
-
 	fleet *authFleet
 	name  string
 	role  node.Role
@@ -78,6 +77,21 @@ func (l *channelListener) Accept() (net.Conn, error) {
 func (*channelListener) Close() error   { return nil }
 func (*channelListener) Addr() net.Addr { return &net.UnixAddr{Net: "simnet"} }
 
+// traceWriter adds the log of a server to the trace.
+type traceWriter struct{ server *authServer }
+
+func (w traceWriter) Write(line []byte) (int, error) {
+	w.server.fleet.logEvent(w.server.name, "%s", bytes.TrimSpace(line))
+	return len(line), nil
+}
+
+func omitTime(_ []string, attribute slog.Attr) slog.Attr {
+	if attribute.Key == slog.TimeKey {
+		return slog.Attr{}
+	}
+	return attribute
+}
+
 func (s *authServer) startProcess() {
 	f := s.fleet
 	ctx, cancel := context.WithCancel(context.Background())
@@ -85,9 +99,10 @@ func (s *authServer) startProcess() {
 		disk: simdisk.New(s.image, f.random.Uint64(), f.configuration.MaximumFsyncLatency), host: f.network.Attach(s.name),
 		listener: &channelListener{make(chan net.Conn), ctx.Done()}, cancel: cancel,
 	}
+	logger := slog.New(slog.NewTextHandler(traceWriter{s}, &slog.HandlerOptions{ReplaceAttr: omitTime}))
 	options := node.Options{
-		Name: cmp.Or(s.nodeName, s.name), Role: s.role, Tuning: f.configuration.Tuning, Store: s.buildStoreOptions(p.disk.FS()),
-		EarlierTokens: s.earlierTokens,
+		Logger: logger,
+		Name:   cmp.Or(s.nodeName, s.name), Role: s.role, Tuning: f.configuration.Tuning, Store: s.buildStoreOptions(p.disk.FS()),
 		Transport: &http.Transport{DisableKeepAlives: true, DialTLSContext: func(dialContext context.Context, _, address string) (net.Conn, error) {
 			dialContext, cancel := notify.BindContext(dialContext, ctx)
 			defer cancel(nil)
@@ -97,13 +112,21 @@ func (s *authServer) startProcess() {
 	if s.link.Token != "" {
 		options.Links = []node.Link{s.link}
 	}
+	isSharded := f.configuration.ShardCount > 0
+	if isSharded && s.link.Token != "" && s.role != node.RoleTablet {
+		s.addShardOptions(&options)
+	}
 	f.logEvent(s.name, "start")
 	var err error
 	p.node, err = node.Open(options)
 	f.requireNoError(err)
-	_, err = p.node.EnsureDatabase(databaseName, 0)
-	f.requireNoError(err)
+	if !isSharded || s.role != node.RoleHub {
+		_, err = p.node.EnsureDatabase(databaseName, 0)
+		f.requireNoError(err)
+	}
+	identitySeed := sha256.Sum256([]byte(s.name)) // It stands for the file beside the configuration.
 	p.authenticator, err = auth.New(auth.Options{
+		Logger: logger, IdentitySeed: identitySeed[:], OwnToken: p.node.GetOwnToken(), ForwardPasswordCheck: p.node.ForwardPasswordCheck,
 		Store: p.node.Store(), Role: auth.Role(s.role), NodeName: s.name, AdminUser: "admin", AdminPassword: adminPassword,
 		ForwardRenewal: p.node.ForwardRenewal, Random: newLockedReader(rand.New(rand.NewPCG(s.keySeed, 0))),
 	})

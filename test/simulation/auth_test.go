@@ -42,7 +42,7 @@ func (s *authServer) requireReply(t *testing.T, token, request string, expectedS
 func TestDepotThatItsHubRejectsRefusesCredentials(t *testing.T) {
 	runAuthScenario(t, 1, func(t *testing.T, f *authFleet, depot *authServer) {
 		hub := f.hubs[0]
-		hub.requireReply(t, f.fleetToken, "GET /_withdrawals", http.StatusForbidden, "Only depots")
+		hub.requireReply(t, f.fleetToken, "POST /_password_check", http.StatusForbidden, "Only depots")
 		depot.requireReply(t, "", "GET /metrics", http.StatusOK, "coppice_auth_lag_seconds 0\n")
 		hub.requireReply(t, "", "DELETE /_credentials/depot0", http.StatusOK, "")
 		time.Sleep(quietTime)
@@ -101,7 +101,7 @@ func TestRestoredHubsWaitForTheThirdUntilOneIsOverridden(t *testing.T) {
 }
 
 func TestRevokedHubCreatesNoUserInTheFleet(t *testing.T) {
-	runAuthScenario(t, 3, func(t *testing.T, f *authFleet, _ *authServer) {
+	runAuthScenario(t, 3, func(t *testing.T, f *authFleet, depot *authServer) {
 		restored, current, revoked := f.hubs[0], f.hubs[1], f.hubs[2]
 		requireNoUser := func() {
 			t.Helper()
@@ -119,6 +119,8 @@ func TestRevokedHubCreatesNoUserInTheFleet(t *testing.T) {
 		current.losePower()
 		restored.replaceDisk(restored.backup)
 		restored.link.Peers, current.link.Peers = []string{urlPrefix + current.name}, []string{urlPrefix + revoked.name}
+		depot.losePower() // The restored hub awaits it, and its only upstream was the revoked one.
+		depot.link.Upstreams = []string{urlPrefix + restored.name}
 		defer f.blockRoutes(f.replicas[1:2], f.replicas[2:3], false)()
 		f.startServers()
 		requireNoUser()

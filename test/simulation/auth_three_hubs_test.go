@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/auth"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -60,7 +59,6 @@ func TestRevokedHubDoesNotStopTheOtherTwo(t *testing.T) {
 }
 
 func TestBlockOfARevokedKeySurvivesARestart(t *testing.T) {
-	knownbug.ExpectFailure(t, 311, "on hub1: 200")
 	runAuthScenario(t, 3, func(t *testing.T, f *authFleet, depot *authServer) {
 		depot.losePower()
 		credential, _ := auth.ParseServerCredential(auth.FormatServerCredential(f.fleetToken))
@@ -76,8 +74,8 @@ func TestBlockOfARevokedKeySurvivesARestart(t *testing.T) {
 	})
 }
 
-func TestRevokingAStoppedHubEndsItsBlock(t *testing.T) {
-	knownbug.ExpectFailure(t, 311, "cannot receive revocations")
+// The revocations of a hub that was trusted at the time hold, so its own revocation does not undo them.
+func TestHubsThatAStoppedHubHasRevokedServeWithNewTokens(t *testing.T) {
 	runAuthScenario(t, 3, func(t *testing.T, f *authFleet, depot *authServer) {
 		depot.losePower()
 		f.revokeWhileUnlinked(func() {
@@ -88,6 +86,35 @@ func TestRevokingAStoppedHubEndsItsBlock(t *testing.T) {
 		f.hubs[2].losePower()
 		require.NoError(t, f.hubs[0].process.authenticator.Revoke(f.hubs[2].name, false))
 		time.Sleep(quietTime)
-		f.hubs[0].requireReply(t, f.fleetToken, "GET /orders", http.StatusOK, "")
+		f.hubs[0].requireReply(t, f.fleetToken, "GET /orders", http.StatusServiceUnavailable, "was revoked")
+		for _, hub := range f.hubs[:2] {
+			hub.link.Token = f.requestToken(f.hubs[0], hub.name, auth.RoleHub, auth.DefaultLifetime).Token
+			require.NoError(t, hub.process.node.SetLink(hub.link))
+		}
+		f.hubs[2].startProcess()
+		time.Sleep(quietTime)
+		for _, hub := range f.hubs[:2] {
+			hub.requireReply(t, f.fleetToken, "GET /orders", http.StatusOK, "")
+			hub.requireReply(t, f.hubs[2].link.Token, "GET /orders", http.StatusUnauthorized, "was revoked")
+		}
+	})
+}
+
+func TestRefusedHubDoesNotIssueAfterItsPeerHasRevokedBothSigningKeys(t *testing.T) {
+	runAuthScenario(t, 2, func(t *testing.T, f *authFleet, _ *authServer) {
+		peer, hub := f.hubs[0], f.hubs[1]
+		parseKeyID := func(token string) string {
+			credential, _ := auth.ParseServerCredential(auth.FormatServerCredential(token))
+			return credential.KeyID
+		}
+		hubKeyID := parseKeyID(hub.replaceCredential(t, "tablet-1", 0, "crew-1"))
+		time.Sleep(quietTime)
+		f.revokeWhileUnlinked(func() {
+			require.NoError(t, peer.process.authenticator.RevokeKey(parseKeyID(hub.link.Token)))
+			require.NoError(t, peer.process.authenticator.RevokeKey(hubKeyID))
+		})
+		if parseKeyID(hub.replaceCredential(t, "tablet-2", 0, "crew-1")) == hubKeyID {
+			t.Errorf("the hub issued a token with its revoked key %s", hubKeyID)
+		}
 	})
 }

@@ -65,7 +65,15 @@ func (p *process) sendAndRead(w *write, random *rand.Rand) {
 }
 
 func (p *process) editDocument(random *rand.Rand) {
-	p.sendAndRead(p.prepareEdit(p.fleet.pickDocument(random), random), random)
+	if p.fleet.merges != nil {
+		p.editOrder(random)
+		return
+	}
+	w := p.prepareEdit(p.fleet.pickDocument(random), random)
+	p.sendAndRead(w, random)
+	if w != nil && p.fleet.configuration.Network.Seed%4 == 2 {
+		p.checkReplicationWait(w.document)
+	}
 }
 
 // editRepeatedly extends one branch past revs_limit.
@@ -134,7 +142,9 @@ func (p *process) deleteDocument(random *rand.Rand) {
 	if w := p.prepareEdit(p.fleet.pickDocument(random), random); w != nil && w.parent != nil {
 		w.keepsAttachments = false
 		w.content = pickOne(random, plainTombstone, p.fleet.generateContent(random, nil, true), p.fleet.generateContent(random, w.parent.Channels, true))
-		p.sendAndRead(w, random)
+		if p.sendWrites(w) && generatePercent(random, 50) {
+			p.recordDeletion(w, p.observeDocument(w.document))
+		}
 	}
 }
 
@@ -162,6 +172,7 @@ func (p *process) resolveDocument(d *document, random *rand.Rand) {
 	defer release()
 	if !p.checkError("store attachment", err) || isClosed(p.fleet.healed) || !p.withLiveLock(func() {
 		for _, w := range writes {
+			w.isResolution = true
 			p.beginWrite(w)
 		}
 	}) {

@@ -18,14 +18,13 @@ const (
 	upstreamRing hubTopology = "upstream ring"
 )
 
-// ampleFingerprintBytes is a budget that no run exhausts.
-const ampleFingerprintBytes = 1 << 20
-
 var allChannels = []string{"a", "b", "c"}
 
 // configuration holds what a seed varies besides the order of events. Each feature and each action is
 // absent from many seeds, because a bug that needs one fault is often masked by another.
 type configuration struct {
+	// ShardCount is positive in VariantShards, whose depots are gateways.
+	ShardCount                        int
 	HubCount, DepotCount, TabletCount int
 	HubTopology                       hubTopology
 	DocumentCount, StepCount          int
@@ -33,9 +32,11 @@ type configuration struct {
 	MeanFaultDuration                 time.Duration
 
 	HasSubscriptions, HasRestrictedAccess bool
-	// HasAttestations lets nodes sign channel histories. HasReassignmentWorkload restricts the writes; see reassignment.go.
-	HasAttestations, HasReassignmentWorkload bool
-	HasAttachments, HasLargeBodies           bool
+	// HasUnlistedForwarders leaves the forwarders of every credential empty, instead of listing all depots.
+	HasUnlistedForwarders bool
+	// HasReassignmentWorkload restricts the writes; see reassignment.go.
+	HasReassignmentWorkload        bool
+	HasAttachments, HasLargeBodies bool
 	// HasOnDemandLinks lets tablets and depots leave attachments upstream; see on_demand.go.
 	HasOnDemandLinks bool
 	// HasObjectStorage keeps the attachments of all hubs in one bucket.
@@ -44,6 +45,10 @@ type configuration struct {
 	HasUnreliableLinks bool
 	// HasSmallDisks limits every disk; see small_disks.go.
 	HasSmallDisks bool
+	// HasLegacyDocuments starts the run with states of release 0.4.0; see migration.go.
+	HasLegacyDocuments bool
+	// HasMergeWorkload replaces the documents with those of mergeWorkload.
+	HasMergeWorkload bool
 	// HasWrongStamps makes nodes store wrong delta stamps for half of their changes.
 	HasWrongStamps bool
 	// HasWatchers checks a node after each change, instead of only when a client reads.
@@ -70,6 +75,12 @@ const (
 	VariantSmallDisks
 	// VariantAuthentication simulates credentials instead of documents; see authFleet.
 	VariantAuthentication
+	// VariantMerge keeps history and merges automatically; see mergeWorkload.
+	VariantMerge
+	// VariantGroups moves tablets and crews; see groupFleet.
+	VariantGroups
+	// VariantShards moves shards between hubs; see shardFleet.
+	VariantShards
 )
 
 func generateConfiguration(variant Variant, random *rand.Rand) configuration {
@@ -88,7 +99,7 @@ func generateConfiguration(variant Variant, random *rand.Rand) configuration {
 		HasLargeBodies:   generatePercent(random, 3),
 		HasWatchers:      generatePercent(random, 50),
 		MaximumRevsLimit: pickOne(random, 1, 2, 4, 8, 100),
-		FingerprintBytes: pickOne[int64](random, -1, -1, 2048, ampleFingerprintBytes),
+		FingerprintBytes: pickOne[int64](random, 0, 0, 0, 0, 0, 0, 2048, -1),
 
 		Network: simnet.Options{
 			Seed:           random.Uint64(),
@@ -126,17 +137,23 @@ func generateConfiguration(variant Variant, random *rand.Rand) configuration {
 	}
 	generatePercent(random, 15) // This unused draw keeps the configurations of recorded seeds.
 	c.HasWrongStamps = generatePercent(random, 30)
-	c.HasAttestations = c.HasRestrictedAccess && generatePercent(random, 70)
+	c.HasUnlistedForwarders = c.HasRestrictedAccess && !generatePercent(random, 70)
 	switch variant {
 	case VariantDefault:
 		if generatePercent(random, 15) {
 			c.selectReassignmentWorkload()
 			c.HasRestrictedAccess = generatePercent(random, 80)
 		}
+	case VariantGroups:
+		c.HubCount, c.HubTopology, c.DepotCount, c.TabletCount = 2, peerMesh, 2, 3
+	case VariantShards:
+		c.HubCount, c.HubTopology, c.DepotCount, c.TabletCount, c.ShardCount = 4, peerMesh, 2, 2, pickOne(random, 1, 2, 3)
 	case VariantUnreliableLinks:
 		c.makeLinksUnreliable(random)
 	case VariantSmallDisks:
 		c.makeDisksSmall()
+	case VariantMerge:
+		c.selectMergeWorkload()
 	}
 	c.Tuning.AbridgedEntries, c.Tuning.InlineListBytes = pickOne(random, 0, 1, 1, 3), pickOne(random, 0, 1)
 	if variant == VariantDefault && !c.HasReassignmentWorkload && !c.HasLargeBodies && generatePercent(random, 15) {
@@ -146,6 +163,7 @@ func generateConfiguration(variant Variant, random *rand.Rand) configuration {
 		c.makeLinksOnDemand()
 	}
 	c.HasObjectStorage = variant == VariantDefault && c.HasAttachments && generatePercent(random, 40)
+	c.HasLegacyDocuments = variant == VariantDefault && !c.HasReassignmentWorkload && c.Network.Seed%8 == 0
 	return c
 }
 

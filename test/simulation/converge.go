@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/node"
-	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/simulation/model"
 )
@@ -29,6 +28,9 @@ type fleetState map[*replica][]*observation
 // waitUntilConverged restarts nothing and reconnects nothing, except that it calls Sync on manual links.
 // It returns the simulated time that convergence took.
 func (f *fleet) waitUntilConverged() time.Duration {
+	if f.merges != nil {
+		return f.waitUntilMerged()
+	}
 	startTime := time.Now()
 	var previous fleetState
 	for interval := time.Second; !f.hasFailed(); interval = min(interval*3/2, 30*time.Second) {
@@ -114,6 +116,11 @@ func (f *fleet) observeFleet() (fleetState, error) {
 		p.readFeed(nil)
 		for _, d := range f.documents {
 			o := p.observeDocument(d)
+			if records, isRead := p.readPendingRecords(d); !isRead {
+				o = nil
+			} else if o != nil {
+				o.pendingRecords = records
+			}
 			state[r] = append(state[r], o)
 			if o == nil {
 				problems = append(problems, fmt.Errorf("%s cannot read %s", r.name, d.ID))
@@ -137,15 +144,15 @@ func (f *fleet) checkAgreement(state fleetState) error {
 		if err := f.checkReassignment(d, state); err != nil {
 			return err
 		}
+		if err := f.checkQuarantine(d, state); err != nil {
+			return err
+		}
 		expected := state[f.replicas[0]][d.index]
-		isRefused := slices.ContainsFunc(f.replicas, func(r *replica) bool { return r.isRefused(state[r][d.index], expected) })
+		isRefusedOnDepot := slices.ContainsFunc(f.listReplicas(node.RoleDepot), func(r *replica) bool { return r.isRefused(d, state) })
 		for _, r := range f.replicas[1:] {
 			switch actual := state[r][d.index]; {
-			case isRefused && r.role != node.RoleHub:
-				if err := f.checkDelivered(r, d, actual, expected); err != nil {
-					return err
-				}
-			case r.link.Channels != nil && !model.Intersects(r.link.Channels, computeCurrentChannels(expected)):
+			case r.isRefused(d, state), isRefusedOnDepot && r.role != node.RoleHub:
+			case r.link.Channels != nil && !model.Intersects(r.link.Channels, expected.currentChannels):
 				if actual.leaves != nil {
 					return fmt.Errorf("%s: %s subscribes to %v but keeps %v; hub0 has %v in %v", d.ID, r.name, r.link.Channels, actual.leaves, expected.leaves, expected.currentChannels)
 				}
@@ -160,68 +167,6 @@ func (f *fleet) checkAgreement(state fleetState) error {
 		}
 	}
 	return nil
-}
-
-// computeCurrentChannels derives the channels of a document without a conflict from the model. Those of
-// any other depend on the order of events; checkReassignment verifies them.
-func computeCurrentChannels(o *observation) []string {
-	if live := o.listLiveLeaves(); len(live) == 1 && !o.isForced && !o.hasDeleteConflict {
-		return live[0].Channels
-	}
-	return o.currentChannels
-}
-
-// isPushForbidden reports whether the grants rightly keep the client's state from reaching the hub.
-func (r *replica) isPushForbidden(access store.Access, client, hub *observation) bool {
-	// An import gives a revision a new dot, which must be uploaded even if the hub has the revision.
-	hasHiddenImport := slices.ContainsFunc(client.hiddenLeaves, func(leaf *model.Revision) bool {
-		return leaf.IsImported && slices.ContainsFunc(r.fleet.documents, func(d *document) bool { return slices.Contains(d.authors[leaf], r) })
-	})
-	if access.ReadAll || !hasHiddenImport && len(hub.leaves.ListUncovered(client.hiddenLeaves)) == 0 && (client.leaves == nil || client.digest == hub.digest) {
-		return false
-	}
-	if hub.leaves != nil && !model.Intersects(hub.history, access.Read) {
-		return true
-	}
-	// A substitute channel permits no write to a document that has a real one.
-	if confirmed := listConfirmedChannels(hub); len(confirmed) > 0 && !access.WriteAll && !model.Intersects(confirmed, access.Read) {
-		return true
-	}
-	leaves := client.listStoredLeaves()
-	// A server gives a channel only to a device's own tombstone, and only to one without content.
-	isRoutable := func(leaf *model.Revision) bool { return !leaf.Deleted || leaf.IsInChannels(access.Write) }
-	if !access.WriteAll && access.Tier != store.TierDevice && hub.leaves == nil && !slices.ContainsFunc(leaves, isRoutable) && !model.Intersects(client.history, access.Write) {
-		return true
-	}
-	hasContent := func(leaf *model.Revision) bool { return leaf.Body != "" && leaf.Body != "{}" }
-	if !access.WriteAll && hub.leaves == nil && !slices.ContainsFunc(leaves, isRoutable) && slices.ContainsFunc(leaves, hasContent) && !model.Intersects(client.history, access.Write) {
-		return true
-	}
-	// Nor does it take a current channel from a depot's tombstone.
-	isLive := func(leaf *model.Revision) bool { return !leaf.Deleted }
-	isUngranted := func(channel string) bool { return !slices.Contains(access.Write, channel) }
-	if !access.WriteAll && access.Tier != store.TierDevice && hub.leaves == nil && !slices.ContainsFunc(leaves, isLive) && slices.ContainsFunc(client.currentChannels, isUngranted) {
-		return true
-	}
-	return !access.WriteAll && slices.ContainsFunc(leaves, func(leaf *model.Revision) bool {
-		return slices.ContainsFunc(leaf.Channels, func(channel string) bool {
-			return !slices.Contains(hub.history, channel) && !slices.Contains(access.Write, channel)
-		})
-	})
-}
-
-// listConfirmedChannels does not believe that a channel is unconfirmed if a revision names it and no stock peer has written any.
-func listConfirmedChannels(o *observation) []string {
-	unconfirmed := o.unconfirmedChannels
-	for _, leaf := range o.leaves {
-		for revision := leaf; revision != nil; revision = revision.Parent {
-			if revision.IsImported {
-				return revtree.SubtractChannels(o.history, o.unconfirmedChannels)
-			}
-			unconfirmed = slices.DeleteFunc(slices.Clone(unconfirmed), func(channel string) bool { return slices.Contains(revision.Channels, channel) })
-		}
-	}
-	return revtree.SubtractChannels(o.history, unconfirmed)
 }
 
 func (f *fleet) checkUnchanged(previous, current fleetState) error {
@@ -259,7 +204,12 @@ func (f *fleet) checkFinalState(state fleetState) {
 		for _, d := range f.documents {
 			var held model.Frontier
 			for _, r := range f.replicas {
-				held = held.Union(state[r][d.index].listStoredLeaves())
+				held = held.Union(state[r][d.index].listHeldLeaves())
+			}
+			// A lost disk may have had the only fingerprint of a parent.
+			mayHaveUnknownParent := func(r *model.Revision) bool { return slices.Contains(d.pathRoots, r) || f.lostServerDiskCount > 0 }
+			if err := model.CheckConvergedLeaves(state[f.replicas[0]][d.index].leaves, mayHaveUnknownParent); err != nil {
+				f.reportFailure("fleet", "%s: %v", d.ID, err)
 			}
 			if lost := held.ListUncovered(d.dropped); len(lost) > 0 && f.lostServerDiskCount < f.getRequiredCopyCount() {
 				f.reportFailure("fleet", "%s: lost edit: %v was dropped, and no node holds it after the loss of %d server disks", d.ID, lost, f.lostServerDiskCount)
@@ -270,7 +220,7 @@ func (f *fleet) checkFinalState(state fleetState) {
 
 func addToCounts(info *store.Info, o *observation) {
 	liveCount := len(o.listLiveLeaves())
-	if liveCount > 1 || o.hasDeleteConflict {
+	if liveCount > 1 || o.hasDeleteConflict || o.hasChannelConflict {
 		info.ConflictCount++
 	}
 	if liveCount > 0 {
@@ -303,8 +253,8 @@ func (f *fleet) logFleetState(state fleetState) {
 		status, err := p.node.SyncStatus(databaseName)
 		p.logEvent("final status: %+v, error %v", status, err)
 		for index, o := range state[p.replica] {
-			if o != nil && o.leaves != nil {
-				p.logEvent("final %s: %v at sequence %d, history %v, digest %x", f.documents[index].ID, o.leaves, o.sequence, o.history, o.digest)
+			if o != nil && o.listHeldLeaves() != nil {
+				p.logEvent("final %s: %v, hidden %v, at sequence %d, digest %x, routing %+v, records %v", f.documents[index].ID, o.leaves, o.hiddenLeaves, o.sequence, o.digest, o.routing, o.pendingRecords)
 			}
 		}
 	}

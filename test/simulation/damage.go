@@ -94,6 +94,7 @@ func (p *process) checkSalvage(before, after repairOutcome) {
 		}
 		shown[d.index] = nil
 		f.countEvent("document lost to damage")
+		f.withLock(func() { d.IsSalvagedOnServer = d.IsSalvagedOnServer || p.role != node.RoleTablet })
 		if !after.hasProblems || !after.mayHaveLostData || !after.mayBeDamaged[d] {
 			f.reportFailure(p.name, "%s: silent loss: check found a problem: %v, alarm: %v, MayBeDamaged: %v", d.ID, after.hasProblems, after.mayHaveLostData, after.mayBeDamaged[d])
 		}

@@ -38,25 +38,16 @@ func (p *process) receiveDefectiveState(random *rand.Rand) {
 		return
 	}
 	device := handle.Database().WithAccess(store.Access{Name: "defective", ReadAll: true, WriteAll: true, Tier: store.TierDevice})
-	transfer := encodeDefectiveTransfer(d, leaf, generateWrongEntries(d, leaf, versionVector, random))
-	couldForward := mayForwardDocument(handle, d.ID)
+	transfer := encodeDefectiveTransfer(d, leaf, generateWrongEntries(d, versionVector, random))
 	results, err := device.Merge(store.MergeBatch{Documents: []store.Incoming{{ID: d.ID, Transfer: transfer}}})
-	// Each defective leaf is another creation, which a node does not join with a document that it forwards.
-	if err == nil && p.role != node.RoleHub && errors.Is(results[0].Err, store.ErrForbidden) && strings.Contains(results[0].Err.Error(), "holds another document") &&
-		(couldForward || mayForwardDocument(handle, d.ID)) {
+	// A depot stores a pending record only of a transfer with fingerprints.
+	if err == nil && p.role == node.RoleDepot && p.fleet.configuration.HasSubscriptions && errors.Is(results[0].Err, store.ErrWholeStateRequired) {
 		return
 	}
 	if p.checkError("Merge", err) && p.checkError("merge into "+d.ID, results[0].Err) {
 		p.logEvent("%s: merged the defective leaf %s", d.ID, leaf.ID)
 		p.observeDocument(d)
 	}
-}
-
-// mayForwardDocument is false if the node has no subscription, or shows a state of id that was once in it.
-func mayForwardDocument(handle *store.Handle, id string) bool {
-	subscription := handle.Database().Subscription()
-	o, _, err := readState(handle, id)
-	return subscription != nil && (err != nil || !model.Intersects(o.history, subscription))
 }
 
 // addDefectiveLeaf enters a new root into the edit graph, or another body of the previous one.
@@ -85,16 +76,13 @@ func (p *process) addDefectiveLeaf(d *document, random *rand.Rand) (leaf revtree
 }
 
 // generateWrongEntries returns inflated entries of versionVector, and entries of unknown writers.
-func generateWrongEntries(d *document, leaf revtree.Leaf, versionVector revtree.VersionVector, random *rand.Rand) (entries revtree.VersionVector) {
+func generateWrongEntries(d *document, versionVector revtree.VersionVector, random *rand.Rand) (entries revtree.VersionVector) {
 	for _, entry := range versionVector {
 		withValidChecksum := revtree.ExpandCounter(d.ID, entry.Writer, 1<<30).Counter
+		hasChecksum, successor := entry.Ordinal() != entry.Counter, entry.Counter+1
 		entry.Counter = min(1<<62, pickOne(random, entry.Counter+1, entry.Counter+1<<26, 1<<62, withValidChecksum))
-		// One small error in 32,768 has a valid checksum, and is outside the promise.
-		transfer, err := revtree.DecodeTransfer(encodeDefectiveTransfer(d, leaf, revtree.VersionVector{entry}))
-		if err != nil {
-			panic(err)
-		}
-		if result, _ := new(revtree.State).MergeTransfer(transfer, revtree.Options{DocumentID: d.ID}); result.HasInvalidCounter && generatePercent(random, 50) {
+		// An entry without a checksum is part of the routing register of 0.4.0. Its successor is a move, not a wrong counter.
+		if (hasChecksum || entry.Counter != successor) && generatePercent(random, 50) {
 			entries = append(entries, entry)
 		}
 	}
@@ -110,13 +98,14 @@ func encodeDefectiveTransfer(d *document, leaf revtree.Leaf, entries revtree.Ver
 	return revtreetest.EncodeTransfer(leaf, []revtree.RevisionID{leaf.ID}, options, entries)
 }
 
-// checkMergeAlarm fails the run unless the defective device has written the document id.
+// checkMergeAlarm fails the run unless the defective device has written the document id, or the sender may lack the fingerprint that
+// would show a tablet the descendant of its edit: a server that has lost it, or another tablet.
 func (p *process) checkMergeAlarm(id, message string) {
 	f, isExpected := p.fleet, false
 	f.withLock(func() {
 		for _, d := range f.documents {
-			if d.ID == id && d.HasDefectiveWriter {
-				isExpected, d.hasReissuedLeaf = true, d.hasReissuedLeaf || strings.HasSuffix(message, "the leaf was kept")
+			if d.ID == id && (d.HasDefectiveWriter || (f.lostServerDiskCount > 0 || p.hasAdHocTabletSender) && strings.Contains(message, "unacknowledged edit")) {
+				isExpected, d.HasReissuedLeaf = true, d.HasReissuedLeaf || strings.HasSuffix(message, "the leaf was kept")
 			}
 		}
 	})
@@ -125,12 +114,4 @@ func (p *process) checkMergeAlarm(id, message string) {
 	} else {
 		p.reportFailure("alarm: %s: %s", id, message)
 	}
-}
-
-// canReturnAsLeaf reports whether revision may be a leaf again after a node has extended it: it has entered the
-// fleet twice, the defective device or a split has written it, or a guard may have given it a new dot.
-func (d *document) canReturnAsLeaf(revision *model.Revision) bool {
-	isDefective := func(r *model.Revision) bool { return r != nil && len(r.AlternativeBodies) > 0 }
-	return revision.AttemptCount > 1 || d.hasReissuedLeaf || isDefective(revision) ||
-		isDefective(revision.Parent) && slices.Contains(revision.Parent.AlternativeBodies, revision.Body)
 }

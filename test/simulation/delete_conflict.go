@@ -40,7 +40,6 @@ func (f *fleet) makeDocumentWide(d *document, random *rand.Rand) {
 // checkCarriedDeletion deletes d on a depot without hubs, and edits it on a hub. The tablets then carry
 // the tombstone to the hubs, which must list a delete conflict.
 func (f *fleet) checkCarriedDeletion(d *document, random *rand.Rand) {
-	const failoverDuration = 90 * time.Second
 	hubs, depots, tablets := f.listReplicas(node.RoleHub), f.listReplicas(node.RoleDepot), f.listReplicas(node.RoleTablet)
 	lacksGrant := func(r *replica) bool {
 		access := r.getAccess()

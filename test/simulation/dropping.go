@@ -47,7 +47,11 @@ func (p *process) listFullReplicas(d *document, revisions model.Frontier) (fullR
 		}
 		isObserved := false
 		if serverProcess := server.getProcess(); serverProcess != nil && serverProcess.beginTask() {
+			// A push moves from a record into the document, and a displaced creation the other way.
+			_, isReadBefore := serverProcess.readPendingRecords(d)
 			isObserved = serverProcess.observeDocument(d) != nil
+			_, isReadAfter := serverProcess.readPendingRecords(d)
+			isObserved = isObserved && isReadBefore && isReadAfter
 			serverProcess.tasks.Done()
 		}
 		f.withLock(func() {
@@ -79,13 +83,25 @@ func (p *process) checkDrop(d *document, dropped model.Frontier) {
 	}
 }
 
-// findRetainedEdit returns an edit of the replica's own that dropped covers, if store.OwnEditRetention surely applies to it.
+// recordBackedUpRevisions follows a backup, which holds no revision that is written later.
+func (p *process) recordBackedUpRevisions() {
+	if p.role != node.RoleHub {
+		return
+	}
+	p.fleet.withLock(func() {
+		for _, d := range p.fleet.documents {
+			d.backedUpCount = len(d.Revisions)
+		}
+	})
+}
+
+// findRetainedEdit returns an edit of the replica's own that dropped covers, if it is surely in no backup of the only hub.
 func (p *process) findRetainedEdit(d *document, dropped model.Frontier) *model.Revision {
 	f := p.fleet
-	if f.configuration.HubCount > 1 || p.hasLostDisk || p.isDamaged.Load() || time.Since(f.startTime) >= store.OwnEditRetention || f.isActionEnabled("set wall clock") {
+	if f.configuration.HubCount > 1 || p.hasLostDisk || p.isDamaged.Load() {
 		return nil
 	}
-	for _, revision := range d.Revisions {
+	for _, revision := range d.Revisions[d.backedUpCount:] {
 		if slices.Equal(d.authors[revision], []*replica{p.replica}) && !revision.IsImported && !p.mayHaveDiscarded(d, revision) && dropped.Covers(revision) {
 			return revision
 		}

@@ -20,8 +20,8 @@ import (
 type snapshot struct {
 	image  *vfs.MemFS
 	backup []byte
-	// backupTime is when the backup began.
-	backupTime time.Time
+	// backupNumber is the number of confirmed backups whose state it includes.
+	backupNumber int64
 	// shown is what the disk had shown before the snapshot began.
 	shown []model.Frontier
 	// hasCorrectableDamage is the replica's flag when image was captured. A backup has no alarm.
@@ -93,9 +93,12 @@ func (p *process) stallSyncs(duration time.Duration) {
 }
 
 // pauseProcess is SIGSTOP as other nodes see it: no byte moves and no fsync ends. Local timers still fire.
+// For as long again, the process tells its clients that it is starved.
 func (p *process) pauseProcess(random *rand.Rand) {
 	duration := p.generateStallDuration(random)
 	p.logEvent("pause for %v", duration)
+	p.starvationCount.Add(1)
+	time.AfterFunc(2*duration, func() { p.starvationCount.Add(-1) })
 	p.stallSyncs(duration)
 	defer p.fleet.blockRoutes([]*replica{p.replica}, p.fleet.replicas, false)()
 	p.sleep(duration)
@@ -106,7 +109,11 @@ func (p *process) stallFsync(random *rand.Rand) {
 	duration := p.generateStallDuration(random)
 	p.logEvent("fsync stalls for %v", duration)
 	p.stallSyncs(duration)
-	for _, client := range []func(*rand.Rand){p.editDocument, p.editConcurrently, p.readFeed, p.syncOnce} {
+	clients := []func(*rand.Rand){p.editDocument, p.editConcurrently, p.readFeed, p.syncOnce}
+	if p.fleet.merges != nil {
+		clients = []func(*rand.Rand){p.editOrder, p.checkOrders, p.syncOnce}
+	}
+	for _, client := range clients {
 		if clientRandom := forkRandom(random); generatePercent(random, 60) {
 			p.startClient(func() { client(clientRandom) })
 		}
@@ -158,7 +165,7 @@ func (p *process) getShown() (shown []model.Frontier) {
 
 // captureSnapshot copies the running disk, as a volume snapshot does.
 func (p *process) captureSnapshot() (s snapshot, isValid bool) {
-	s.shown = p.getShown()
+	s.shown, s.backupNumber = p.getShown(), p.confirmedBackupCount.Load()
 	s.image = p.disk.CaptureAfterPowerLoss(p.unsyncedPercent)
 	s.hasCorrectableDamage = p.hasCorrectableDamage.Load()
 	return s, !p.isCrashed.Load()
@@ -178,7 +185,8 @@ func (p *process) takeSnapshot(*rand.Rand) {
 }
 
 func (p *process) takeBackup(random *rand.Rand) {
-	shown, s, backupTime := p.getShown(), p.node.Store(), time.Now()
+	shown, s, backupNumber := p.getShown(), p.node.Store(), p.confirmedBackupCount.Load()+1
+	backupID := s.BeginBackup()
 	var backup bytes.Buffer
 	var err error
 	if s.Bucket() != nil && generatePercent(random, 70) {
@@ -187,7 +195,10 @@ func (p *process) takeBackup(random *rand.Rand) {
 		err = s.Backup(p.lifetime, &backup)
 	}
 	if p.checkError("Backup", err) {
-		p.addSnapshot(snapshot{backup: backup.Bytes(), backupTime: backupTime, shown: shown})
+		p.addSnapshot(snapshot{backup: backup.Bytes(), backupNumber: backupNumber, shown: shown})
+		p.confirmedBackupCount.Add(1)
+		p.recordBackedUpRevisions()
+		p.checkError("ConfirmBackup", s.ConfirmBackup(backupID))
 	}
 }
 
@@ -213,12 +224,9 @@ func (p *process) replaceDisk(cause string, replacement snapshot, random *rand.R
 	p.stopThen(stopByPower, cause, func() {
 		image := vfs.NewCrashableMem()
 		p.hasCorrectableDamage.Store(replacement.hasCorrectableDamage)
-		isOnlyHub, isEmpty := p.role == node.RoleHub && p.fleet.configuration.HubCount == 1, replacement.image == nil && replacement.backup == nil
-		stateTime := p.fleet.startTime // An image may hold the alarm of an earlier restore.
-		if replacement.backup != nil {
-			stateTime = replacement.backupTime
+		if p.fleet.configuration.HubCount == 1 && replacement.backupNumber < p.confirmedBackupCount.Load() {
+			p.lacksLatestBackup.Store(true)
 		}
-		p.hasExpiredState.Store(isOnlyHub && !isEmpty && time.Since(stateTime) > store.OwnEditRetention)
 		if replacement.image != nil {
 			image = replacement.image.CrashClone(vfs.CrashCloneCfg{})
 		} else if replacement.backup != nil {

@@ -35,6 +35,7 @@ type fleet struct {
 	configuration configuration
 	network       *simnet.Network
 	blobs         blobPool
+	merges        *mergeWorkload // nil without HasMergeWorkload
 	objects       objecttest.Server
 	// objectFaultCount counts the faults of objects that have not ended a minute ago. They excuse blob.ErrUnavailable.
 	objectFaultCount atomic.Int64
@@ -102,6 +103,14 @@ func simulateFleet(t *testing.T, seed uint64, variant Variant, traceOutput io.Wr
 			report(f.buildResult(seed, runAuthentication(f, random)))
 			return
 		}
+		if variant == VariantGroups {
+			report(f.buildResult(seed, runGroups(f, random)))
+			return
+		}
+		if variant == VariantShards {
+			report(f.buildResult(seed, runShards(f, random)))
+			return
+		}
 		var replicaTasks sync.WaitGroup
 		for _, r := range f.replicas {
 			replicaRandom := forkRandom(random)
@@ -116,10 +125,19 @@ func simulateFleet(t *testing.T, seed uint64, variant Variant, traceOutput io.Wr
 		if configuration.HasReassignmentWorkload {
 			f.createDocuments(random)
 		}
+		if configuration.HasLegacyDocuments {
+			f.loadLegacyDocuments(random)
+		}
+		if configuration.HasMergeWorkload {
+			f.createOrders()
+		}
 		f.runSteps(random)
 		f.removeFaults()
 		convergenceTime := f.waitUntilConverged()
-		if !f.hasFailed() && generatePercent(random, 50) {
+		if configuration.Network.Seed%5 != 0 { // The other seeds recover and repair nodes with the quarantine in place.
+			f.releaseQuarantine(random)
+		}
+		if !f.hasFailed() && !configuration.HasMergeWorkload && generatePercent(random, 50) {
 			pickOne(random, f.checkRecovery, f.damageDisk)(random)
 			f.waitUntilConverged()
 		}
@@ -167,6 +185,9 @@ func newFleet(c configuration, random *rand.Rand) *fleet {
 	for _, r := range f.replicas {
 		r.generateInitialLink(random)
 	}
+	if c.HasMergeWorkload {
+		f.merges = newMergeWorkload(f, random)
+	}
 	return f
 }
 
@@ -184,8 +205,8 @@ func (f *fleet) findReplica(name string) *replica {
 func (f *fleet) runSteps(random *rand.Rand) {
 	c := &f.configuration
 	var weighted []*action
-	for index := range actions {
-		weighted = append(weighted, slices.Repeat([]*action{&actions[index]}, c.ActionWeights[actions[index].name])...)
+	for _, candidate := range slices.Concat(actions, mergeActions) {
+		weighted = append(weighted, slices.Repeat([]*action{&candidate}, c.ActionWeights[candidate.name])...)
 	}
 	time.Sleep(pickOne(random, 0, 10*time.Second, 10*time.Second)) // Usually the fleet is up before the first step.
 	for step := 0; step < c.StepCount && !f.hasFailed(); step++ {

@@ -17,16 +17,22 @@ const syncTimeout = 5 * time.Minute
 func (p *process) updateLink(change func()) {
 	p.linkMutex <- struct{}{}
 	defer func() { <-p.linkMutex }()
-	var link node.Link
+	var previous, link node.Link
 	if p.role == node.RoleHub || !p.withLiveLock(func() {
+		previous = p.link
 		change()
 		link = p.link
 	}) {
 		return
 	}
 	p.logEvent("set link: upstreams %v channels %v", link.Upstreams, link.Channels)
+	p.fleet.announceGrants()
 	// An operator repeats a refused change.
 	for !p.checkError("SetLink", p.node.SetLink(link)) && !isClosed(p.stopping) && !p.fleet.hasFailed() {
+		if p.isRestricted && p.losesGrants && previous.Channels != nil {
+			granted := slices.DeleteFunc(slices.Clone(previous.Channels), func(channel string) bool { return !slices.Contains(link.Channels, channel) })
+			p.fleet.withLock(func() { p.interimSubscriptions = append(p.interimSubscriptions, granted) })
+		}
 		time.Sleep(5 * time.Second)
 	}
 }
@@ -80,12 +86,20 @@ func (p *process) syncOnce(*rand.Rand) {
 			return
 		}
 		for _, d := range f.documents {
-			if !p.mayHaveDropped(d) && !server.mayHaveDropped(d) {
+			switch {
+			case p.mayHaveDropped(d) || server.mayHaveDropped(d):
+			case p.role == node.RoleDepot && server.role == node.RoleDepot: // The server may have pushed it earlier, into a record.
+				p.history.forwarded[d] = p.history.forwarded[d].Union(shown[server][d.index])
+			default:
 				p.history.shown[d.index] = p.history.shown[d.index].Union(shown[server][d.index])
 			}
 			// What the client dropped meanwhile is on two other nodes, but perhaps not on this server.
 			pushed := slices.DeleteFunc(slices.Clone(shown[p.replica][d.index]), func(revision *model.Revision) bool { return p.canDrop(d, revision) })
-			server.history.shown[d.index] = server.history.shown[d.index].Union(pushed)
+			if server.role == node.RoleDepot {
+				server.history.forwarded[d] = server.history.forwarded[d].Union(pushed)
+			} else {
+				server.history.shown[d.index] = server.history.shown[d.index].Union(pushed)
+			}
 		}
 	})
 }
@@ -104,7 +118,14 @@ func (p *process) syncAdHoc(random *rand.Rand) {
 		channels := generateChannels(random, allChannels)
 		options.PushChannels, options.PullChannels = channels, channels
 	}
-	p.fleet.withLock(func() { p.fleet.hasAdHocSessions = true })
+	sender, receiver := server, p.replica
+	if options.Push {
+		sender, receiver = receiver, sender
+	}
+	p.fleet.withLock(func() {
+		p.fleet.hasAdHocSessions = true
+		receiver.hasAdHocTabletSender = receiver.hasAdHocTabletSender || sender.role == node.RoleTablet
+	})
 	ctx, cancel := context.WithTimeout(p.lifetime, syncTimeout)
 	defer cancel()
 	conn, err := p.dialServer(ctx, server.name, databaseName)

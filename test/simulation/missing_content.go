@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -20,10 +21,20 @@ func (f *fleet) mayHaveLostContent() (mayHaveLost bool) {
 	return mayHaveLost && f.configuration.HasOnDemandLinks
 }
 
+// mayLackReadAccess reports whether err is an absence that an upstream may have refused to confirm, which needs a restricted credential.
+func (p *process) mayLackReadAccess(err error) bool {
+	isRestricted := func(r *replica) bool { return r.isRestricted }
+	return errors.Is(err, store.ErrAbsenceUnconfirmed) && p.role != node.RoleHub && slices.ContainsFunc(p.fleet.replicas, isRestricted)
+}
+
 // checkMissingContent fails while the process reports content as missing, unless mayHaveLostContent and no node has it for the document.
 func (p *process) checkMissingContent(handle *store.Handle) error {
 	f := p.fleet
-	missing, err := handle.Database().ListMissingContent()
+	listContent := handle.Database().ListMissingContent
+	if p.mayLackReadAccess(store.ErrAbsenceUnconfirmed) {
+		listContent = handle.Database().ListLostContent
+	}
+	missing, err := listContent()
 	for _, request := range missing {
 		f.countEvent("missing content")
 		if !f.mayHaveLostContent() {

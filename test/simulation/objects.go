@@ -7,6 +7,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/portmere/coppice/internal/config"
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/objecttest"
@@ -41,7 +42,7 @@ func (r *replica) addObjectStorage(options *store.Options) {
 	}
 	options.Objects = &f.objects
 	if f.isActionEnabled("take snapshot") || f.isActionEnabled("lose reassignment") && f.configuration.HasReassignmentWorkload || f.isActionEnabled("use cloned disk") {
-		options.ObjectRetention = 100 * 365 * 24 * time.Hour // Clocks jump.
+		options.ObjectRetention = new(config.ObjectStorage).GetRetention()
 	}
 }
 

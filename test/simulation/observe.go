@@ -18,14 +18,14 @@ type observation struct {
 	sequence                 uint64
 	digest                   revtree.Digest
 	history, currentChannels []string
-	unconfirmedChannels      []string
 	bodies                   []string // indexed like leaves
 	// hiddenLeaves are those of a missing document whose state the node still keeps.
-	hiddenLeaves                model.Frontier
-	isForced, hasDeleteConflict bool
-	assignmentNumber            uint64
-	assignment                  revtree.Assignment
-	versionVector               revtree.VersionVector
+	hiddenLeaves                          model.Frontier
+	hasChannelConflict, hasDeleteConflict bool
+	versionVector                         revtree.VersionVector
+	routing                               model.Routing
+	// pendingRecords is set by observeFleet.
+	pendingRecords []pendingRecord
 	// isIncompleteOnHub is set by observeFleet for a hidden document whose content the first hub reports as missing.
 	isIncompleteOnHub bool
 }
@@ -35,6 +35,11 @@ func (o *observation) listStoredLeaves() model.Frontier {
 	return slices.Concat(o.leaves, o.hiddenLeaves)
 }
 
+// listHeldLeaves adds the leaves of the pending records to the stored ones.
+func (o *observation) listHeldLeaves() model.Frontier {
+	return slices.Concat(o.listStoredLeaves(), listPendingLeaves(o.pendingRecords))
+}
+
 func (o *observation) listLiveLeaves() model.Frontier {
 	return slices.DeleteFunc(slices.Clone(o.leaves), func(r *model.Revision) bool { return r.Deleted })
 }
@@ -42,11 +47,9 @@ func (o *observation) listLiveLeaves() model.Frontier {
 func readState(handle *store.Handle, id string) (o observation, leaves []model.Leaf, err error) {
 	err = handle.View(id, func(stored *store.Document) error {
 		state := stored.State
-		o = observation{sequence: stored.Sequence, digest: state.Digest(), history: cloneStrings(state.ChannelHistory()), currentChannels: cloneStrings(state.CurrentChannels())}
-		o.assignment, o.versionVector = state.Assignment(), slices.Clone(state.VersionVector())
-		o.unconfirmedChannels = cloneStrings(state.ListUnconfirmedChannels())
-		o.assignmentNumber, o.assignment.Channels = o.assignment.Number, cloneStrings(o.assignment.Channels)
-		o.isForced, o.hasDeleteConflict, leaves = state.Assignment().IsForced, state.HasDeleteConflict(), nil
+		o = observation{sequence: stored.Sequence, digest: state.Digest(), history: cloneStrings(revtree.UnionChannels(state.Routing().History, state.CurrentChannels())), currentChannels: cloneStrings(state.CurrentChannels())}
+		o.versionVector, o.routing = slices.Clone(state.VersionVector()), copyRouting(state)
+		o.hasChannelConflict, o.hasDeleteConflict, leaves = state.Conflicts().HasChannelConflict, state.HasDeleteConflict(), nil
 		for _, leaf := range state.Leaves() {
 			loaded, err := stored.LoadLeaf(leaf)
 			if err != nil {
@@ -85,8 +88,10 @@ func cloneStrings(texts []string) []string {
 // It bypasses the readiness check: a recovering node must not lose or invent anything either.
 func (p *process) observeDocument(d *document) *observation {
 	f := p.fleet
-	var required, refused model.Frontier
-	f.withLock(func() { required, refused = p.history.shown[d.index], p.history.refused[d] })
+	var required, forwarded, refused model.Frontier
+	f.withLock(func() {
+		required, forwarded, refused = p.history.shown[d.index], p.history.forwarded[d], p.history.refused[d]
+	})
 	handle, err := p.getHandle()
 	if !p.checkError("open database", err) {
 		return nil
@@ -112,7 +117,7 @@ func (p *process) observeDocument(d *document) *observation {
 		remaining := slices.DeleteFunc(slices.Clone(*shown), func(r *model.Revision) bool { return slices.Contains(missing, r) })
 		*shown, p.everHeld[d.index] = remaining.Union(o.leaves), p.everHeld[d.index].Union(o.leaves)
 		err = errors.Join(p.checkMissingLeaves(d, missing, o.leaves), p.checkVisibility(d, added), p.checkSecrecy(o.leaves),
-			p.checkOmittedChannel(&o), p.checkFingerprints(d, &o), p.checkRefusals(d, refused, o.leaves))
+			p.checkOmittedChannel(d, &o), p.checkRouting(d, &o), p.checkFingerprints(d, &o, leaves), p.checkRefusals(d, refused, o.leaves))
 		if isHidden && err == nil {
 			err = p.checkHidden(d, o.leaves)
 		}
@@ -123,12 +128,12 @@ func (p *process) observeDocument(d *document) *observation {
 		p.reportFailure("%s: %v", d.ID, err)
 		return nil
 	}
-	if len(missing) > 0 {
-		p.checkDrop(d, missing)
+	if missing = missing.Union(o.leaves.ListUncovered(forwarded)); len(missing) > 0 {
+		p.checkPendingRevisions(d, missing)
 	}
 	p.checkAttachments(handle.WithHidden(), d, &o, added)
 	if isHidden {
-		return &observation{hiddenLeaves: o.leaves, history: o.history}
+		return &observation{hiddenLeaves: o.leaves, history: o.history, routing: o.routing}
 	}
 	return &o
 }
@@ -136,7 +141,7 @@ func (p *process) observeDocument(d *document) *observation {
 // checkMissingLeaves requires a reason for each revision that the disk had shown and no longer covers.
 func (p *process) checkMissingLeaves(d *document, missing, leaves model.Frontier) error {
 	for _, revision := range missing {
-		if !p.canDrop(d, revision) {
+		if !p.canDrop(d, revision) && !p.fleet.mayHaveDistinctCreations(d) {
 			return fmt.Errorf("lost edit: %v was durable here, but the leaves are now %v", revision, leaves)
 		}
 	}
@@ -146,7 +151,7 @@ func (p *process) checkMissingLeaves(d *document, missing, leaves model.Frontier
 // checkRefusals requires that the edit behind each conflict was real and durable.
 func (p *process) checkRefusals(d *document, refused, leaves model.Frontier) error {
 	for _, leaf := range leaves {
-		if slices.Contains(refused, leaf) && !leaf.HasSeveralOrigins() && !p.mayHaveDropped(d) {
+		if slices.Contains(refused, leaf) && !leaf.MayHaveUnrelatedDots() && !p.mayHaveDropped(d) {
 			return fmt.Errorf("spurious conflict: an edit of %v was refused, but it is still a leaf", leaf)
 		}
 	}
@@ -154,7 +159,7 @@ func (p *process) checkRefusals(d *document, refused, leaves model.Frontier) err
 }
 
 // checkVisibility requires that a tablet receives no body from outside its channels. A depot may: its
-// tablets push to it unfiltered.
+// tablets push to it unfiltered. A release shows the record's branches to the readers of the current channels.
 func (p *process) checkVisibility(d *document, added model.Frontier) error {
 	channels := p.listSubscribedChannels()
 	if p.role != node.RoleTablet || channels == nil || p.fleet.hasAdHocSessions {
@@ -162,7 +167,11 @@ func (p *process) checkVisibility(d *document, added model.Frontier) error {
 	}
 	for _, leaf := range added {
 		// A local edit may extend a leaf that arrived unobserved, so only foreign leaves count.
-		if !slices.Contains(d.authors[leaf], p.replica) && len(d.creations) == 0 && !d.mayRouteTombstone(leaf, channels) {
+		isReleased := slices.ContainsFunc(d.releasedLeaves, model.Frontier{leaf}.Covers)
+		isUnmoved := slices.ContainsFunc(d.Revisions, func(move *model.Revision) bool {
+			return (d.isUnservedMove(move) || d.mayFollowLosingCreation(move)) && move.Parent.IsInChannels(channels) && model.Frontier{leaf}.Covers(move)
+		})
+		if !isReleased && !isUnmoved && !slices.Contains(d.authors[leaf], p.replica) && len(d.creations) == 0 && !model.Intersects(d.listSubstituteChannels(), channels) {
 			if err := d.CheckVisibility(leaf, channels); err != nil {
 				return err
 			}
@@ -171,20 +180,32 @@ func (p *process) checkVisibility(d *document, added model.Frontier) error {
 	return nil
 }
 
-// checkFingerprints requires that, with an ample fingerprint budget, a leaf that this disk has superseded
-// never returns, even through a stock peer. The exception is a leaf with an ancestor that may itself be a
-// conflict here, because a child that replaces a leaf is admitted without a lookup.
-func (p *process) checkFingerprints(d *document, o *observation) error {
+// checkFingerprints requires that, unless a tablet has a small budget, a leaf that this disk has superseded
+// never returns, even through a stock peer.
+func (p *process) checkFingerprints(d *document, o *observation, leaves []model.Leaf) error {
 	previous := p.history.latest[d]
-	if p.fleet.configuration.FingerprintBytes < ampleFingerprintBytes || d.HasDefectiveWriter || p.mayHaveDropped(d) || previous != nil && o.sequence <= previous.sequence {
+	if p.role == node.RoleTablet && p.fleet.configuration.FingerprintBytes != 0 || p.mayHaveDropped(d) || previous != nil && o.sequence <= previous.sequence {
 		return nil
 	}
 	for _, leaf := range o.leaves {
-		if p.history.superseded[leaf] && !p.history.hasAdmissibleAncestor(leaf) {
+		// A tablet may have discarded leaf for a counter without its id, and so may a server to which it has brought the descendant.
+		// That is no evidence against a dot that a guard has issued.
+		// The author of a child knows the id, unless it wrote that child on a disk which it has lost since.
+		isChildLost := p.hasLostDisk && !p.history.hasLocalChild[leaf]
+		mayLackID := d.HasReissuedLeaf && !p.history.shownAncestors[leaf] &&
+			(isChildLost || !slices.ContainsFunc(d.Revisions, func(child *model.Revision) bool {
+				return child.Parent == leaf && slices.Contains(d.authors[child], p.replica)
+			}))
+		if p.history.superseded[leaf] && !mayLackID {
 			return fmt.Errorf("false conflict: superseded leaf %v returned despite its fingerprint; leaves are %v", leaf, o.leaves)
 		}
 	}
 	p.history.latest[d] = o
+	for _, leaf := range leaves {
+		for _, id := range leaf.Path[1:] {
+			p.history.shownAncestors[d.GetRevision(id)] = true
+		}
+	}
 	if previous != nil {
 		for _, leaf := range previous.leaves {
 			p.history.superseded[leaf] = true
@@ -192,21 +213,8 @@ func (p *process) checkFingerprints(d *document, o *observation) error {
 	}
 	for _, leaf := range o.leaves {
 		delete(p.history.superseded, leaf)
-		for r := leaf; r.Parent != nil && !r.IsImported && !p.history.summarized[r.Parent]; r = r.Parent {
-			p.history.summarized[r.Parent] = true
-		}
 	}
 	return nil
-}
-
-// hasAdmissibleAncestor reports whether neither a fingerprint nor the version vector is sure to reject an ancestor of revision.
-func (h *diskHistory) hasAdmissibleAncestor(revision *model.Revision) bool {
-	for ancestor := revision.Parent; ancestor != nil; ancestor = ancestor.Parent {
-		if !h.superseded[ancestor] && (!h.summarized[ancestor] || ancestor.HasSeveralOrigins()) {
-			return true
-		}
-	}
-	return false
 }
 
 func (p *process) readDocuments(*rand.Rand) {

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/portmere/coppice/internal/node"
@@ -75,7 +76,9 @@ func (p *process) serveAttachmentRequest(conn net.Conn, _ string, access store.A
 		return
 	}
 	recorder := httptest.NewRecorder()
-	if handle := p.getReadyHandle(); handle == nil {
+	if strings.HasSuffix(request.URL.Path, "/_rollback_report") {
+		err = p.acceptRollbackReport(access, request.URL.Query())
+	} else if handle := p.getReadyHandle(); handle == nil {
 		err = node.ErrNotReady
 	} else {
 		err = p.node.ServeAttachment(p.lifetime, recorder, request.URL.Query(), handle.Database().WithAccess(access))
@@ -106,7 +109,7 @@ func (p *process) fetchAttachments(d *document) error {
 				p.fleet.countEvent("download on demand")
 			}
 			reader, err := handle.FetchAttachment(p.lifetime, d.ID, attachment.SHA256)
-			if errors.Is(err, store.ErrContentMissing) && !p.fleet.mayHaveLostContent() {
+			if errors.Is(err, store.ErrContentMissing) && !p.mayLackReadAccess(err) && !p.fleet.mayHaveLostContent() {
 				p.reportFailure("%s: attachment %s of leaf %v is missing, although no fault has destroyed content", d.ID, attachment.Name, leaf)
 			}
 			if errors.Is(err, store.ErrContentMissing) && slices.Contains(p.fleet.listMissingOnHub(d.ID), attachment.SHA256) {
@@ -207,7 +210,7 @@ func (p *process) checkOnDemandProgress() error {
 		isExempt := map[[32]byte]bool{}
 		for _, d := range f.documents {
 			if o := p.observeDocument(d); o != nil {
-				isIncomplete := len(f.listMissingOnHub(d.ID)) > 0 // A report excludes the whole document from evictions.
+				isIncomplete := len(f.listMissingOnHub(d.ID)) > 0 || f.isQuarantined(d) // A report excludes the whole document from evictions.
 				for _, leaf := range o.leaves {
 					for _, attachment := range leaf.Attachments {
 						isExempt[attachment.SHA256] = isExempt[attachment.SHA256] || isIncomplete
@@ -225,7 +228,8 @@ func (p *process) checkOnDemandProgress() error {
 		}
 	}
 	for _, d := range readable {
-		if err := p.fetchAttachments(d); err != nil {
+		// A hub reports no missing content of a quarantined state.
+		if err := p.fetchAttachments(d); err != nil && (!f.mayHaveLostContent() || !f.isQuarantined(d)) {
 			return fmt.Errorf("%s: %w", d.ID, err)
 		}
 	}

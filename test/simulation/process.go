@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -43,6 +44,8 @@ type process struct {
 	history *diskHistory
 	// unsyncedPercent is the share of unsynced blocks that survives a power loss.
 	unsyncedPercent int
+	// starvationCount counts the pauses after which the process still reports that it lacks processor time.
+	starvationCount atomic.Int64
 
 	lifetime context.Context
 	cancel   context.CancelFunc
@@ -107,11 +110,10 @@ func startProcess(r *replica, random *rand.Rand) *process {
 	}
 	p.lifetime, p.cancel = context.WithCancel(context.Background())
 	options := node.Options{Name: r.name, Role: r.role, Connect: p.connectServer, Tuning: c.Tuning, Logger: slog.New(logHandler{process: p})}
+	options.ProofKey = []byte(r.name)
 	options.Tuning.CountEvent = func(event replicate.Event) { f.countEvent(string(event)) }
+	options.Tuning.MeasureStarvation = func() time.Duration { return time.Duration(p.starvationCount.Load()) * time.Minute }
 	options.Transport = &http.Transport{DialTLSContext: p.dialAttachmentServer, DisableKeepAlives: true}
-	if c.HasAttestations {
-		options.AttestationKeys = attestationKeys{r}
-	}
 	var link node.Link
 	f.withLock(func() {
 		p.disk, p.history, link = simdisk.New(r.image, random.Uint64(), c.MaximumFsyncLatency), r.history, r.link
@@ -152,6 +154,8 @@ func (p *process) openNode(options node.Options, revsLimit int) (err error) {
 	if p.node, err = node.Open(options); err != nil {
 		return err
 	}
+	p.node.Store().SetPendingAuthority(pendingAuthority{p.fleet})
+	p.applyPolicy()
 	names := []string{databaseName}
 	if p.role != node.RoleTablet {
 		names = append(names, "_auth") // A server's authenticator creates it.
@@ -378,8 +382,8 @@ func (p *process) checkAlarms(statistics store.Statistics, damage *store.Damage)
 	if p.fleet.mayHaveLostContent() {
 		damage = omitMissingContentEvents(damage)
 	}
-	if p.hasExpiredState.Load() {
-		damage = omitDamageEvents(damage, "the only hub has returned to its state")
+	if p.lacksLatestBackup.Load() {
+		damage = omitDamageEvents(damage, "is older than its latest backup")
 	}
 	hasAlarm := statistics.AlarmCount > p.expectedAlarmCount.Load()
 	isCorrected := damage != nil && !damage.MayHaveLostData && p.hasCorrectableDamage.Load()

@@ -22,14 +22,14 @@ var (
 )
 
 func (c *configuration) selectReassignmentWorkload() {
-	c.HasReassignmentWorkload, c.HasSubscriptions, c.HasAttestations = true, true, true
+	c.HasReassignmentWorkload, c.HasSubscriptions = true, true
 	c.DepotCount, c.TabletCount = max(c.DepotCount, 1), 3
 	c.ActionWeights["reassign"] = max(c.ActionWeights["reassign"], 12)
 	c.ActionWeights["lose reassignment"] *= 4
 	if c.HubCount == 1 {
 		c.ActionWeights["lose reassignment"] = max(c.ActionWeights["lose reassignment"], 20)
 	}
-	// These copy a revision without its register, change who may read it, or let a hub meet another creation first.
+	// These copy a revision without its assignments, change who may read it, or let a hub meet another creation first.
 	for _, name := range append([]string{"receive defective state", "sync ad hoc", "change subscription", "use empty disk", "mistype channel"}, copyingActions...) {
 		delete(c.ActionWeights, name)
 	}
@@ -55,12 +55,14 @@ func (f *fleet) createDocuments(random *rand.Rand) {
 		f.checkCarriedDeletion(f.pickDocument(random), random)
 	}
 	f.withLock(func() { f.restrictsWrites = true })
+	if f.configuration.Network.Seed%3 == 1 {
+		f.checkLostMove(f.pickDocument(random), random)
+	}
 }
 
 // loseReassignment lets a hub reassign documents while it reaches only tablets, and then restores its disk.
 // In half of the calls, the tablets return to their depots before that.
 func (f *fleet) loseReassignment(random *rand.Rand) {
-	const failoverDuration = 90 * time.Second
 	hub := pickOne(random, f.listReplicas(node.RoleHub)...)
 	p, isEligible := hub.getProcess(), false
 	f.withLock(func() { isEligible = f.restrictsWrites && f.lostServerDiskCount == 0 })
@@ -141,12 +143,12 @@ func (p *process) checkSecrecy(leaves model.Frontier) error {
 }
 
 // checkReassignment requires of a converged fleet that each reassignment which any node still has is in
-// effect on the hubs. After the loss of a hub's disk, that needs its attestation.
+// effect on the hubs, unless they have quarantined it after the loss of a disk.
 func (f *fleet) checkReassignment(d *document, state fleetState) error {
 	hub := state[f.replicas[0]][d.index]
 	for _, r := range f.replicas {
-		leaves := r.omitForbiddenOwnEdits(d, state[r][d.index].listStoredLeaves(), hub)
-		if !f.restrictsWrites || !slices.ContainsFunc(leaves, isSecret) || r.hasUngrantedLeaf(leaves, hub) || r.role != node.RoleHub && f.mayLackAttestation() {
+		leaves := state[r][d.index].listStoredLeaves()
+		if !f.restrictsWrites || !slices.ContainsFunc(leaves, isSecret) || r.isRefused(d, state) {
 			continue
 		}
 		f.counters["checked reassignment"]++
@@ -155,39 +157,4 @@ func (f *fleet) checkReassignment(d *document, state fleetState) error {
 		}
 	}
 	return nil
-}
-
-// hasUngrantedLeaf reports whether r has received a channel that hub lacks and that it may not add, and so cannot upload
-// the state. No write grant adds a channel to a document whose history is outside the read grants.
-// A reader of newCrewChannel is not exempt, because its attestation extends that history.
-func (r *replica) hasUngrantedLeaf(leaves model.Frontier, hub *observation) bool {
-	access := r.getAccess()
-	isForeign := !access.ReadAll && hub.leaves != nil && !model.Intersects(hub.history, access.Read) && !slices.Contains(access.Read, newCrewChannel)
-	isUngranted := func(channel string) bool {
-		return !slices.Contains(hub.history, channel) && (isForeign || !access.WriteAll && !slices.Contains(access.Write, channel))
-	}
-	return slices.ContainsFunc(leaves, func(leaf *model.Revision) bool {
-		return !isSecret(leaf) && slices.ContainsFunc(leaf.Channels, isUngranted)
-	})
-}
-
-// mayLackAttestation reports whether a lost reassignment may have no attestation.
-func (f *fleet) mayLackAttestation() bool { return f.lostServerDiskCount > 1 }
-
-// omitForbiddenOwnEdits replaces each leaf that only r has written with its nearest ancestor of another author,
-// if r is a depot that may read no channel in the history on hub or in leaves. The hub must refuse such an edit.
-func (r *replica) omitForbiddenOwnEdits(d *document, leaves model.Frontier, hub *observation) (remaining model.Frontier) {
-	access := r.getAccess()
-	isGranted := func(leaf *model.Revision) bool { return leaf.IsInChannels(access.Read) }
-	if r.role != node.RoleDepot || access.ReadAll || hub.leaves == nil || model.Intersects(hub.history, access.Read) || slices.ContainsFunc(leaves, isGranted) {
-		return leaves
-	}
-	isOtherAuthor := func(author *replica) bool { return author != r }
-	for _, leaf := range leaves {
-		for leaf.Parent != nil && len(d.authors[leaf]) > 0 && !slices.ContainsFunc(d.authors[leaf], isOtherAuthor) {
-			leaf = leaf.Parent
-		}
-		remaining = append(remaining, leaf)
-	}
-	return remaining
 }

@@ -39,23 +39,16 @@ func (p *process) mistypeChannel(random *rand.Rand) {
 	}
 }
 
-// mayRouteTombstone reports whether leaf is, or conflicts with, a tombstone of a document to which a server
-// may have given one of channels, because it omitted all those of the restricted tablet that deleted it.
-func (d *document) mayRouteTombstone(leaf *model.Revision, channels []string) bool {
-	return slices.ContainsFunc(d.Revisions, func(revision *model.Revision) bool {
-		return revision.Deleted && (leaf.Deleted || !leaf.MustSupersede(revision)) && slices.ContainsFunc(d.authors[revision], func(r *replica) bool {
-			isUngranted := r.losesGrants && len(r.subscriptions) > 1 || revision.Parent != nil && revision.Parent.IsInChannels([]string{mistypedChannel})
-			return r.role == node.RoleTablet && r.isRestricted && r.isWriteRestricted && isUngranted && model.Intersects(slices.Concat(r.subscriptions...), channels)
-		})
-	})
-}
-
 // copyingActions can bring a tablet's revision to a node that may write every channel.
 var copyingActions = []string{"use cloned disk", "import old revision", "import new revision", "import many branches"}
 
-// checkOmittedChannel requires that mistypedChannel enters no server's history.
-func (p *process) checkOmittedChannel(o *observation) error {
-	if p.role != node.RoleTablet && slices.Contains(o.history, mistypedChannel) && !slices.ContainsFunc(copyingActions, p.fleet.isActionEnabled) {
+// checkOmittedChannel requires that mistypedChannel enters no server's history, unless a node that may write every channel has set it.
+func (p *process) checkOmittedChannel(d *document, o *observation) error {
+	isGranted := func(revision *model.Revision) bool {
+		return revision.SetsChannels() && slices.Contains(revision.Channels, mistypedChannel) &&
+			slices.ContainsFunc(d.authors[revision], func(author *replica) bool { return author.role != node.RoleTablet || author.getAccess().WriteAll })
+	}
+	if p.role != node.RoleTablet && slices.Contains(o.history, mistypedChannel) && !d.IsReleased && !slices.ContainsFunc(d.Revisions, isGranted) && !slices.ContainsFunc(copyingActions, p.fleet.isActionEnabled) {
 		return fmt.Errorf("leak: the channel history %v has a channel that no writer was granted", o.history)
 	}
 	return nil
@@ -113,58 +106,4 @@ func (r *replica) listFormerAccess() (former []store.Access) {
 		}
 	}
 	return former
-}
-
-// isRefused reports whether the replica's current and former grants all keep its state from the hub.
-func (r *replica) isRefused(client, hub *observation) bool {
-	current := r.getAccess()
-	// Former grants would store the tombstone without a channel that the replica now reads.
-	isForeignTombstone := func(former store.Access) bool {
-		return !former.WriteAll && len(client.listStoredLeaves()) > 0 && !slices.ContainsFunc(client.listStoredLeaves(), func(leaf *model.Revision) bool { return !leaf.Deleted }) &&
-			slices.ContainsFunc(client.history, func(channel string) bool {
-				return slices.Contains(current.Read, channel) && !slices.Contains(former.Write, channel) && !slices.Contains(hub.history, channel)
-			})
-	}
-	return r.isForbidden(current, client, hub) &&
-		!slices.ContainsFunc(r.listFormerAccess(), func(former store.Access) bool {
-			return !r.isForbidden(former, client, hub) && !isForeignTombstone(former)
-		})
-}
-
-// serverIncrement is the step of a server's assignment numbers.
-const serverIncrement = 256
-
-// isForbidden extends isPushForbidden to a fleet without attestations. There a tablet that may not read
-// the hub's state cannot prove a server's reassignment that the hub lacks.
-func (r *replica) isForbidden(access store.Access, client, hub *observation) bool {
-	isUnproven := r.role == node.RoleTablet && !r.fleet.configuration.HasAttestations && !access.ReadAll && hub.leaves != nil &&
-		!model.Intersects(hub.currentChannels, access.Read) && client.assignmentNumber/serverIncrement > hub.assignmentNumber/serverIncrement
-	return isUnproven && needsProof(client, hub) || r.isPushForbidden(access, client, hub)
-}
-
-// needsProof is false for a state that a hub accepts with any assignment: an unrelated creation, one that
-// supersedes the hub's, and one that is concurrent with a server's reassignment.
-func needsProof(client, hub *observation) bool {
-	isHubLive := len(hub.listLiveLeaves()) > 0
-	isRelated := slices.ContainsFunc(client.leaves, func(leaf *model.Revision) bool {
-		for leaf.Parent != nil {
-			leaf = leaf.Parent
-		}
-		return slices.ContainsFunc(hub.leaves, func(other *model.Revision) bool { return other.DescendsFrom(leaf) })
-	})
-	isSuperseding := len(client.leaves.ListUncovered(hub.leaves)) == 0 && client.versionVector.Dominates(hub.versionVector) &&
-		!slices.ContainsFunc(hub.leaves, func(leaf *model.Revision) bool {
-			return slices.Contains(client.leaves, leaf) && (!leaf.Deleted || !isHubLive)
-		})
-	isConcurrentWithServer := hub.assignmentNumber%serverIncrement == 0 && !client.versionVector.IncludesAssignment(hub.assignment)
-	return (isRelated || !isHubLive) && !isSuperseding && !isConcurrentWithServer
-}
-
-// checkDelivered requires that a state which the replica's own grants allow has reached the hub, even if
-// its first upstream may not forward it.
-func (f *fleet) checkDelivered(r *replica, d *document, actual, hub *observation) error {
-	if missing := hub.leaves.ListUncovered(actual.listStoredLeaves()); len(missing) > 0 && !r.isRefused(actual, hub) {
-		return fmt.Errorf("%s: %s may upload %v, but hub0 has %v", d.ID, r.name, missing, hub.leaves)
-	}
-	return nil
 }

@@ -37,7 +37,9 @@ type replica struct {
 	link node.Link
 	// subscriptions holds every subscription that the replica, or the source of a cloned disk, has had.
 	subscriptions [][]string
-	process       *process // nil while the replica is down or starting
+	// interimSubscriptions are the channels of a link that the new grants include, while its change has failed.
+	interimSubscriptions [][]string
+	process              *process // nil while the replica is down or starting
 	// latestProcess is also set while that process shuts down, which a stalled disk delays.
 	latestProcess atomic.Pointer[process]
 	// image is the disk from which the next process starts.
@@ -46,15 +48,18 @@ type replica struct {
 	// everHeld holds, per document, what any of the replica's disks has shown.
 	everHeld    []model.Frontier
 	hasLostDisk bool
-	snapshots   []snapshot
+	// hasAdHocTabletSender is set once a tablet, which lacks the ids that it has skipped, may have sent it states.
+	hasAdHocTabletSender bool
+	snapshots            []snapshot
 	// isDamaged is set once a bit of the disk has been flipped. It excuses errors, never wrong answers.
 	isDamaged atomic.Bool
 	// wasOnDemand is set once the disk may have had an on-demand link.
 	wasOnDemand atomic.Bool
 	// hasCorrectableDamage is set if the current disk may have a lossless alarm.
 	hasCorrectableDamage atomic.Bool
-	// hasExpiredState is set if the only hub has returned to a state that may be older than store.OwnEditRetention, which raises an alarm.
-	hasExpiredState atomic.Bool
+	// lacksLatestBackup is set once the only hub has returned to a state from before a confirmed backup, which may raise an alarm.
+	lacksLatestBackup    atomic.Bool
+	confirmedBackupCount atomic.Int64
 	// smallDisk is the file system of the latest process with HasSmallDisks. isDiskFilled excuses errors of new processes.
 	smallDisk    atomic.Pointer[disktest.FS]
 	isDiskFilled atomic.Bool
@@ -64,27 +69,33 @@ type replica struct {
 type diskHistory struct {
 	// shown holds one frontier per document.
 	shown []model.Frontier
+	// forwarded holds the revisions that the disk may keep in a pending record instead, until the hubs have them.
+	forwarded map[*document]model.Frontier
 	// extended holds the parents of acknowledged local edits.
 	extended map[*model.Revision]bool
+	// hasLocalChild holds the parents of all attempted local edits and imports.
+	hasLocalChild map[*model.Revision]bool
 	// refused holds former leaves whose edit was refused as a conflict. Its slices only grow.
 	refused map[*document][]*model.Revision
 	// latest holds the newest observation of each document, and superseded the leaves of earlier ones.
 	superseded map[*model.Revision]bool
 	latest     map[*document]*observation
-	// summarized holds the ancestors that an observed leaf reached without passing through a stock peer.
-	summarized map[*model.Revision]bool
-	feed       feedConsumer
+	// shownAncestors are the revisions that the disk has shown on the path of a leaf.
+	shownAncestors map[*model.Revision]bool
+	feed           feedConsumer
 }
 
 func newDiskHistory(shown []model.Frontier) *diskHistory {
 	return &diskHistory{
-		shown:      slices.Clone(shown),
-		extended:   map[*model.Revision]bool{},
-		refused:    map[*document][]*model.Revision{},
-		superseded: map[*model.Revision]bool{},
-		summarized: map[*model.Revision]bool{},
-		latest:     map[*document]*observation{},
-		feed:       feedConsumer{entries: map[string]store.Entry{}},
+		shown:          slices.Clone(shown),
+		forwarded:      map[*document]model.Frontier{},
+		extended:       map[*model.Revision]bool{},
+		hasLocalChild:  map[*model.Revision]bool{},
+		refused:        map[*document][]*model.Revision{},
+		superseded:     map[*model.Revision]bool{},
+		shownAncestors: map[*model.Revision]bool{},
+		latest:         map[*document]*observation{},
+		feed:           feedConsumer{entries: map[string]store.Entry{}},
 	}
 }
 
@@ -183,9 +194,9 @@ func (r *replica) buildAccess(channels []string) store.Access {
 	return store.Access{Name: r.name, Read: channels, Write: channels, WriteAll: !r.isWriteRestricted, Tier: tiersByRole[r.role]}
 }
 
-// mayHaveDropped reports whether any of the replica's subscriptions has excluded a revision of d.
+// mayHaveDropped reports whether any of the replica's subscriptions has excluded a revision of d, or another creation may have displaced one.
 func (r *replica) mayHaveDropped(d *document) bool {
-	return slices.ContainsFunc(r.subscriptions, d.CanLeave) || r.mayHaveExported(d)
+	return slices.ContainsFunc(r.subscriptions, d.CanLeave) || r.mayHaveExported(d) || r.fleet.mayHaveDistinctCreations(d)
 }
 
 // getProcess returns nil while the replica is down.

@@ -21,6 +21,9 @@ var (
 	isUnreliable  = flag.Bool("unreliable", false, "give every connection a budget")
 	authenticates = flag.Bool("authentication", false, "simulate credentials instead of documents")
 	hasSmallDisks = flag.Bool("small-disks", false, "keep every disk small")
+	merges        = flag.Bool("merge", false, "keep history and merge automatically")
+	movesGroups   = flag.Bool("groups", false, "move tablets and crews between groups")
+	movesShards   = flag.Bool("shards", false, "move shards between hubs")
 	isWorker      = flag.Bool("worker", false, "report each result as JSON, for cmd/simulate")
 )
 
@@ -28,15 +31,15 @@ var (
 // works and, without it, goroutines run in parallel, but a seed does not fix the interleaving. See cmd/simulate.
 func TestSeeds(t *testing.T) {
 	variant := VariantDefault
-	switch {
-	case *isUnreliable && *hasSmallDisks, *authenticates && (*isUnreliable || *hasSmallDisks):
-		t.Fatal("-unreliable, -small-disks and -authentication exclude each other")
-	case *isUnreliable:
-		variant = VariantUnreliableLinks
-	case *authenticates:
-		variant = VariantAuthentication
-	case *hasSmallDisks:
-		variant = VariantSmallDisks
+	for candidate, isSelected := range map[Variant]bool{
+		VariantUnreliableLinks: *isUnreliable, VariantSmallDisks: *hasSmallDisks, VariantAuthentication: *authenticates, VariantMerge: *merges, VariantGroups: *movesGroups,
+		VariantShards: *movesShards,
+	} {
+		if isSelected && variant != VariantDefault {
+			t.Fatal("-unreliable, -small-disks, -authentication, -merge, -groups and -shards exclude each other")
+		} else if isSelected {
+			variant = candidate
+		}
 	}
 	runSeeds(t, variant, *seedCount)
 }

@@ -27,6 +27,9 @@ const (
 	// A video fits on a server, and never on a tablet.
 	videoBytes = 5_000_000
 
+	// photoOverheadBytes is what the file of a photo has beside its content.
+	photoOverheadBytes = 52
+
 	churnRoundCount, churnEditCount, churnDocumentCount = 3, 45, 8
 	// maxUnusedBytes covers codebooks and the downloads that a failover abandoned. maxOverheadBytes also covers the engine's files but its logs.
 	maxUnusedBytes, maxOverheadBytes = 2 * photoBytes, 1 << 20
@@ -234,6 +237,10 @@ func (w *diskWorkload) checkDiskUse() {
 		w.waitUntil(r, "free the attachments that it no longer needs", func(p *process) bool {
 			liveBytes := int64(0)
 			for _, d := range w.documents {
+				// A depot retains what it has forwarded to the only hub, as it does a hidden document.
+				if records, _ := p.readPendingRecords(d); w.configuration.HubCount == 1 && len(records) > 0 {
+					liveBytes += records[len(records)-1].ByteCount
+				}
 				if o := p.observeDocument(d); o != nil && o.leaves == nil && w.mayRetainDocument(r, d) {
 					liveBytes += p.countRetainedBytes(d)
 				} else if o != nil {
@@ -246,7 +253,8 @@ func (w *diskWorkload) checkDiskUse() {
 			reportedBytes := int64(p.node.Store().Statistics().AttachmentBytes)
 			p.logEvent("uses %d bytes, %d for attachments; reports %d; %d are live", usedBytes, blobBytes, reportedBytes, liveBytes)
 			// The ballast may have half the size of the attachments.
-			return blobBytes <= liveBytes+maxUnusedBytes && usedBytes <= blobBytes*3/2+maxEngineBytes &&
+			maxContentBytes := liveBytes + maxUnusedBytes
+			return blobBytes <= maxContentBytes+maxContentBytes/photoBytes*photoOverheadBytes && usedBytes <= blobBytes*3/2+maxEngineBytes &&
 				usedBytes-p.measureLogBytes() <= liveBytes*3/2+maxOverheadBytes &&
 				reportedBytes <= blobBytes && blobBytes-reportedBytes < photoBytes
 		})
@@ -264,7 +272,7 @@ func (p *process) measureLogBytes() (byteCount int64) {
 	return byteCount
 }
 
-// mayRetainDocument reports whether store.OwnEditRetention can apply to d: r may have uploaded it, and no two
+// mayRetainDocument reports whether d may await a backup: r may have uploaded it, and no two
 // hubs confirm its removal. A depot cannot tell whether a tablet edited what it pushes.
 func (w *diskWorkload) mayRetainDocument(r *replica, d *document) bool {
 	return (w.hasTabletEdit[d] || r.role == node.RoleDepot) && w.configuration.HubCount == 1

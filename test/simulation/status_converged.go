@@ -46,12 +46,12 @@ func (p *process) deriveStatus(state fleetState) expectedStatus {
 	f, expected := p.fleet, expectedStatus{link: p.link}
 	for _, d := range f.documents {
 		hub := state[f.replicas[0]][d.index]
-		if len(hub.leaves.ListUncovered(state[p.replica][d.index].listStoredLeaves())) > 0 {
+		if p.role != node.RoleHub && len(hub.leaves.ListUncovered(state[p.replica][d.index].listStoredLeaves())) > 0 {
 			expected.refused = append(expected.refused, d.ID)
 			f.counters["status with a refusal"]++
 		}
 		for _, r := range f.replicas {
-			expected.hasForbiddenPush = expected.hasForbiddenPush || r.isForbidden(r.getAccess(), state[r][d.index], hub)
+			expected.hasForbiddenPush = expected.hasForbiddenPush || r.isRefused(d, state) || r.role != node.RoleHub && len(state[r][d.index].listOpenRecords()) > 0
 		}
 	}
 	if access := p.getAccess(); !access.ReadAll && p.link.Channels != nil {

@@ -1,9 +1,11 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 
+	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/simulation/model"
 )
@@ -81,12 +83,16 @@ func (p *process) importRevisions(d *document, random *rand.Rand, revisions ...*
 		}
 		edits = append(edits, edit)
 	}
+	isCreation := p.role == node.RoleTablet && errors.Is(handle.WithHidden().View(d.ID, func(*store.Document) error { return nil }), store.ErrNotFound)
 	if isClosed(p.fleet.healed) || !p.withLiveLock(func() {
+		if isCreation {
+			d.creatingImports = append(d.creatingImports, revisions...)
+		}
 		for _, revision := range revisions {
 			revision.AttemptCount++
 			revision.IsImported = true
 			p.recordUnroutedImport(d, revision)
-			d.authors[revision] = append(d.authors[revision], p.replica)
+			d.authors[revision], p.history.hasLocalChild[revision.Parent] = append(d.authors[revision], p.replica), true
 		}
 	}) {
 		return
@@ -95,6 +101,7 @@ func (p *process) importRevisions(d *document, random *rand.Rand, revisions ...*
 		for index, revision := range revisions {
 			if len(edits[index].Path) < revision.Generation {
 				d.truncatedImports = append(d.truncatedImports, revision)
+				d.pathRoots = append(d.pathRoots, d.GetRevision(edits[index].Path[len(edits[index].Path)-1].String()))
 			}
 		}
 	})
@@ -103,10 +110,22 @@ func (p *process) importRevisions(d *document, random *rand.Rand, revisions ...*
 		return
 	}
 	for index, revision := range revisions {
-		if p.checkError("import into "+d.ID, results[index].Err) {
+		// A depot repeats the hubs' refusal of a push that it has already forwarded.
+		isRefused := false
+		if p.role == node.RoleDepot && errors.Is(results[index].Err, store.ErrForbidden) {
+			p.fleet.withLock(func() { isRefused = p.fleet.mayBeRefused(d) })
+		}
+		if isRefused {
+			p.logEvent("%s: import of %v: %v", d.ID, revision, results[index].Err)
+		} else if p.checkError("import into "+d.ID, results[index].Err) {
 			p.withLiveLock(func() {
 				p.logEvent("%s: imported %v on %v, channels %v, path length %d", d.ID, revision, revision.Parent, revision.Channels, len(edits[index].Path))
-				p.recordDurable(d, revision)
+				if p.role != node.RoleDepot {
+					p.recordDurable(d, revision)
+					return
+				}
+				revision.IsShown = true
+				p.history.forwarded[d] = p.history.forwarded[d].Union(model.Frontier{revision})
 			})
 		}
 	}

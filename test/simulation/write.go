@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/routing"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/simulation/model"
 )
@@ -18,6 +20,8 @@ type write struct {
 	content  model.Content
 	// keepsAttachments sends the parent's attachments as stubs.
 	keepsAttachments bool
+	// isResolution is set on each write of a resolution.
+	isResolution bool
 
 	// revision is nil for a creation until the node names it.
 	revision *model.Revision
@@ -56,6 +60,8 @@ func (p *process) beginWrite(w *write) {
 		w.document.creations = append(w.document.creations, creation{w.content, p.replica})
 	} else {
 		w.revision = w.document.addEdit(p.replica, w.parent, w.content)
+		w.revision.IsWrittenAlone = w.revision.IsWrittenAlone || !w.isResolution
+		w.revision.IsResolution = w.isResolution && !w.content.Deleted
 	}
 }
 
@@ -137,9 +143,10 @@ func (p *process) finishWrite(w *write, result store.WriteResult) bool {
 	return err == nil
 }
 
-// isForwardingRefusal reports whether err refuses a new channel for a document that the node only forwards.
+// isForwardingRefusal reports whether err refuses a move of a document that the depot does not serve.
 func (p *process) isForwardingRefusal(err error) bool {
-	return p.fleet.configuration.HasSubscriptions && errors.Is(err, store.ErrForbidden) && strings.Contains(err.Error(), "only forwards")
+	refusal, isRefusal := errors.AsType[*store.RefusalError](err)
+	return isRefusal && refusal.Reason == routing.ReasonNotServed && p.role == node.RoleDepot && p.fleet.configuration.HasSubscriptions
 }
 
 func (p *process) recordRefusal(w *write) {
@@ -174,7 +181,7 @@ func (p *process) recordAcknowledgement(w *write, revisionID string) error {
 	case parent == nil && len(w.shownBefore) > 0:
 		return fmt.Errorf("stale write accepted: new root %v, but the document had leaves %v", revision, w.shownBefore)
 	case parent == nil:
-	case parent.FindSuperseding(w.shownBefore) != nil || p.history.extended[parent] && !d.canReturnAsLeaf(parent):
+	case parent.FindSuperseding(w.shownBefore) != nil || p.history.extended[parent] && !parent.MayHaveUnrelatedDots():
 		return fmt.Errorf("stale write accepted: parent %v of %v had been extended; leaves were %v", parent, revision, w.shownBefore)
 	default:
 		p.history.extended[parent] = true

@@ -19,6 +19,13 @@ func runCommand(binary string, n *cluster.Node, arguments ...string) (string, er
 	return string(output), err
 }
 
+func (f *fleet) requireCommand(binary string, n *cluster.Node, arguments ...string) {
+	f.t.Helper()
+	if output, err := runCommand(binary, n, arguments...); err != nil {
+		f.t.Fatalf("coppice %v on %s: %v\n%s", arguments, n.Name, err, output)
+	}
+}
+
 func TestResolveOnTheReleaseLosesNoAttachment(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t)
@@ -34,6 +41,7 @@ func TestResolveOnTheReleaseLosesNoAttachment(t *testing.T) {
 func TestCommandReportsMigrationAndNodeRollsBack(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t)
+	f.upgradeServers()
 	tablet, backupPath := f.getNode("tablet-1"), filepath.Join(t.TempDir(), "backup")
 	_, err := runCommand(releaseBinary, tablet, "backup", backupPath)
 	require.NoError(t, err)

@@ -13,11 +13,11 @@ import (
 	"github.com/portmere/coppice/test/require"
 )
 
-// Each hub accepts one revision while they are apart. The repair of the upgraded hub reaches every node.
+// Each hub accepts one revision while they are apart. Their repair reaches the tablets of the release.
 func TestMixedFleetAgreesOnUnusualRevisionIDs(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t)
-	f.upgradeNode(f.getNode("hub-1"), false)
+	f.upgradeServers()
 	f.setOnline(false)
 	hexadecimal := "1-" + strings.Repeat("f", 32)
 	revisionsByID := map[string][2]string{"two-bodies": {hexadecimal, hexadecimal}, "winner-1": {hexadecimal, "1-g"}, "winner-2": {"1-g", hexadecimal}}

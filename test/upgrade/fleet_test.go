@@ -26,8 +26,10 @@ const (
 	sharedChannel, otherChannel = "crew-1", "crew-2"
 )
 
+type topologyRow struct{ name, upstream, channels string }
+
 // topology lists servers before their clients, and has every pair of roles that can sync.
-var topology = []struct{ name, upstream, channels string }{
+var topology = []topologyRow{
 	{"hub-1", "", ""},
 	{"hub-2", "", ""},
 	{"depot-1", "hub-1", sharedChannel},
@@ -56,12 +58,15 @@ func skipUnlessReleaseSyncs(t *testing.T) {
 }
 
 // startReleaseFleet starts a fleet of the release, with the certificates and tokens of its `fleet init`.
-func startReleaseFleet(t *testing.T) *fleet {
+func startReleaseFleet(t *testing.T) *fleet { return startTopology(t, topology) }
+
+// startTopology starts a fleet of the release, with the certificates and tokens of its `fleet init`.
+func startTopology(t *testing.T, rows []topologyRow) *fleet {
 	f, c := &fleet{t: t, expected: map[string]*expectedDocument{}}, clustertest.New(t)
 	directory := filepath.Join(t.TempDir(), "fleet")
 	command := exec.Command(releaseBinary, "fleet", "init", directory, "--database", database, "--list", "-")
 	nodeList := "name,role,address,upstream,read,write\n"
-	for _, row := range topology {
+	for _, row := range rows {
 		role, _, _ := strings.Cut(row.name, "-")
 		n, err := c.AddNode(row.name, role)
 		require.NoError(t, err)
@@ -73,7 +78,7 @@ func startReleaseFleet(t *testing.T) *fleet {
 		case "depot":
 			nodeList += fmt.Sprintf("%s,depot,%s,%s,%s,*\n", row.name, n.Config.Listen, row.upstream, row.channels)
 		default:
-			nodeList += fmt.Sprintf("%s,tablet,,%s,%s,%s %s\n", row.name, row.upstream, row.channels, sharedChannel, otherChannel)
+			nodeList += fmt.Sprintf("%s,tablet,,%s,%s,%s\n", row.name, row.upstream, row.channels, strings.Join(crewChannels, " "))
 		}
 	}
 	command.Stdin, command.Stderr = strings.NewReader(nodeList), os.Stderr
@@ -97,6 +102,33 @@ func startReleaseFleet(t *testing.T) *fleet {
 
 func (f *fleet) getNode(name string) *cluster.Node {
 	return f.nodes[slices.IndexFunc(f.nodes, func(n *cluster.Node) bool { return n.Name == name })]
+}
+
+func (f *fleet) listServers() []*cluster.Node {
+	return slices.DeleteFunc(slices.Clone(f.nodes), func(n *cluster.Node) bool { return n.Config.Role == "tablet" })
+}
+
+// upgradeServers upgrades the hubs, and then the depots.
+func (f *fleet) upgradeServers() {
+	for _, n := range f.listServers() {
+		f.restartWith(n, currentBinary)
+	}
+}
+
+func (f *fleet) restartWith(n *cluster.Node, binary string) {
+	require.NoError(f.t, n.Stop(f.t.Context()))
+	n.Binary = binary
+	require.NoError(f.t, n.Start(f.t.Context()))
+}
+
+// stopAndCheck stops every node, and verifies its data directory.
+func (f *fleet) stopAndCheck() {
+	for _, n := range f.nodes {
+		require.NoError(f.t, n.Stop(f.t.Context()))
+		if output, err := exec.Command(n.Binary, "check", "--data", n.Config.Data).CombinedOutput(); err != nil {
+			f.t.Errorf("coppice check of %s: %v\n%s", describeNode(n), err, output)
+		}
+	}
 }
 
 func (f *fleet) setOnline(online bool) {

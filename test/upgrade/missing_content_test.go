@@ -19,11 +19,17 @@ import (
 	"github.com/portmere/coppice/test/require"
 )
 
-// The hubs forget a photo that only nodes of the release have, and then store an on-demand tablet's edit that keeps it.
+// The hubs forget a photo that only a tablet of the release has, and then store an on-demand tablet's edit that keeps it.
 func TestReleaseSuppliesMissingContent(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t)
-	hubs, depot, tablet := f.nodes[:2], f.getNode("depot-1"), f.getNode("tablet-2")
+	hubs, holder, tablet := f.nodes[:2], f.getNode("tablet-1"), f.getNode("tablet-2")
+	for _, depot := range f.nodes[2:4] {
+		require.NoError(t, depot.Stop(t.Context()))
+	}
+	f.nodes = []*cluster.Node{hubs[0], hubs[1], holder, tablet}
+	holder.Config.Links[0].Upstreams = []string{hubs[0].URL()}
+	require.NoError(t, holder.Restart(t.Context()))
 	path, backupDirectory := "/"+database+"/order", t.TempDir()
 	restartHubs := func(whileStopped func(dataDirectory, copyDirectory string)) {
 		for _, hub := range hubs {
@@ -52,8 +58,8 @@ func TestReleaseSuppliesMissingContent(t *testing.T) {
 	})
 	content := f.putPhoto(hubs[0], "order")
 	order := waitForOrder(tablet, nil)
-	waitForOrder(depot, nil)
-	require.NoError(t, depot.Client().SetOnline(t.Context(), false))
+	waitForOrder(holder, nil)
+	require.NoError(t, holder.Client().SetOnline(t.Context(), false))
 	require.NoError(t, tablet.Client().SetOnline(t.Context(), false))
 	order["status"] = "done"
 	f.sendRequest(tablet, http.MethodPut, path, order, nil)
@@ -65,7 +71,7 @@ func TestReleaseSuppliesMissingContent(t *testing.T) {
 	require.NoError(t, tablet.Client().SetOnline(t.Context(), true))
 	waitForOrder(hubs[0], "done")
 	restartHubs(func(string, string) {})
-	require.NoError(t, depot.Client().SetOnline(t.Context(), true))
+	require.NoError(t, holder.Client().SetOnline(t.Context(), true))
 	for _, n := range f.nodes {
 		waitForOrder(n, "done")
 		require.WaitUntil(t, n.Name+" has the photo", func() bool { return f.checkPhoto(n, "order", content) == nil })

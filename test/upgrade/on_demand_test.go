@@ -36,7 +36,7 @@ func (f *fleet) checkPhoto(n *cluster.Node, id string, expected []byte) error {
 	return nil
 }
 
-// depot-1 has a tablet and a depot of the release as clients. Its hub is first of the release too, and then upgraded.
+// The tablets run the release. depot-1 has one of them and a depot as clients.
 func TestReleaseSyncsThroughAnOnDemandDepot(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t)
@@ -54,10 +54,9 @@ func TestReleaseSyncsThroughAnOnDemandDepot(t *testing.T) {
 		}
 	}
 	depot.Config.Links[0].OnDemand, depot.Config.Links[0].AttachmentBudgetMiB = true, 1
-	upgrade(depot)
-	exchangePhotos("-old-hub")
-	upgrade(hub)
-	upgrade(f.getNode("hub-2"))
+	require.NoError(t, depot.Restart(t.Context()))
+	exchangePhotos("-release")
+	f.upgradeServers()
 	for round := range 3 {
 		exchangePhotos(fmt.Sprint("-", round))
 	}

@@ -17,7 +17,7 @@ func TestFilteredPullFromARelease(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t)
 	hub, releaseHub := f.getNode("hub-1"), f.getNode("hub-2")
-	f.upgradeNode(hub, false)
+	f.replaceBinary(hub, false)
 	f.writeRevisions(releaseHub, true, newEdit("kept", ""))
 	f.writeRevisions(releaseHub, true, revision{ID: "moved", Revision: f.writeRevisions(releaseHub, true, newEdit("moved", "")), Channels: []string{otherChannel}})
 	source := formatAdminURL(t, releaseHub) + "/" + database

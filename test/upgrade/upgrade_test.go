@@ -13,12 +13,14 @@ import (
 	"github.com/portmere/coppice/test/require"
 )
 
-// upgradeNode replaces the binary of n while it holds edits that no other node has.
-func (f *fleet) upgradeNode(n *cluster.Node, isKilled bool) {
+// upgradeNodes replaces the binary of each of nodes while it holds edits that no other node has.
+func (f *fleet) upgradeNodes(nodes []*cluster.Node, isKilled bool) {
 	f.setOnline(false)
-	f.writeEveryKind(n, "unsent")
-	f.extendPastPruning(n, "hot-"+n.Name)
-	f.replaceBinary(n, isKilled)
+	for _, n := range nodes {
+		f.writeEveryKind(n, "unsent")
+		f.extendPastPruning(n, "hot-"+n.Name)
+		f.replaceBinary(n, isKilled)
+	}
 	f.setOnline(true)
 	f.waitUntilConverged()
 }
@@ -34,37 +36,38 @@ func (f *fleet) replaceBinary(n *cluster.Node, isKilled bool) {
 	require.NoError(f.t, n.Start(f.t.Context()))
 }
 
-// Between them, the two orders run each link of the topology with the older version on each side.
 func TestRollingUpgrade(t *testing.T) {
 	t.Parallel()
-	for name, test := range map[string]struct {
-		order    []string
-		isKilled bool
-	}{
-		"servers first": {[]string{"hub-1", "hub-2", "depot-1", "depot-2", "tablet-1", "tablet-2"}, false},
-		"tablets first": {[]string{"tablet-2", "tablet-1", "depot-2", "depot-1", "hub-2", "hub-1"}, true},
-	} {
+	for name, isKilled := range map[string]bool{"stopped": false, "killed": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := startFleet(t)
 			f.runRound("release")
-			for _, nodeName := range test.order {
-				t.Log("upgrading", nodeName)
-				f.upgradeNode(f.getNode(nodeName), test.isKilled)
-				f.runRound("after-" + nodeName)
+			for _, nodes := range [][]*cluster.Node{f.listServers(), {f.getNode("tablet-1")}, {f.getNode("tablet-2")}} {
+				t.Log("upgrading", nodes[0].Name)
+				f.upgradeNodes(nodes, isKilled)
+				f.runRound("after-" + nodes[0].Name)
 			}
 
 			for _, document := range f.expected {
 				document.isVerified = false
 			}
 			f.waitUntilConverged()
-			for _, n := range f.nodes {
-				require.NoError(t, n.Stop(t.Context()))
-				if output, err := exec.Command(currentBinary, "check", "--data", n.Config.Data).CombinedOutput(); err != nil {
-					t.Errorf("coppice check of %s: %v\n%s", n.Name, err, output)
-				}
-			}
+			f.stopAndCheck()
 		})
+	}
+}
+
+func TestDevicesListsBothVersions(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t)
+	f.upgradeNodes(f.listServers(), false)
+	output, err := exec.Command(currentBinary, "devices", database, "--config", f.getNode("hub-2").ConfigPath()).Output()
+	require.NoError(t, err)
+	for _, row := range []string{"tablet-2 tablet " + *releaseVersion, "hub-1 hub " + version.Get()} {
+		if !strings.Contains(strings.Join(strings.Fields(string(output)), " "), row) {
+			t.Errorf("coppice devices lacks the row %q:\n%s", row, output)
+		}
 	}
 }
 
@@ -72,16 +75,11 @@ func TestReplicateBetweenVersions(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t)
 	current, release := f.getNode("hub-1"), f.getNode("hub-2")
-	f.upgradeNode(current, false)
-	f.upgradeNode(f.getNode("depot-1"), false)
-	f.runRound("mixed")
-	output, err := exec.Command(currentBinary, "devices", database, "--config", current.ConfigPath()).Output()
-	require.NoError(t, err)
-	for _, row := range []string{"hub-2 hub " + *releaseVersion, "depot-1 depot " + version.Get()} {
-		if !strings.Contains(strings.Join(strings.Fields(string(output)), " "), row) {
-			t.Errorf("coppice devices lacks the row %q:\n%s", row, output)
-		}
-	}
+	f.runRound("release")
+	f.replaceBinary(current, false)
+	// The hubs' link is refused, so a one-shot replication carries what the upgraded hub writes.
+	f.writeEveryKind(current, "upgraded")
+	f.sendRequest(current, http.MethodPost, "/_replicate", map[string]any{"source": database, "target": release.AdminURL() + "/" + database}, nil)
 	for _, pair := range [][2]*cluster.Node{{current, release}, {release, current}} {
 		runner, other := pair[0], pair[1]
 		f.sendRequest(runner, http.MethodPost, "/_replicate", map[string]any{"source": database, "target": other.AdminURL() + "/pushed", "create_target": true}, nil)

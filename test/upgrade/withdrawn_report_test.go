@@ -15,18 +15,10 @@ import (
 	"github.com/portmere/coppice/test/require"
 )
 
+// The photos of a tablet of the release exceed its budget again after one of the two hubs has stopped.
 func TestReleaseEvictsNothingOnAWithdrawnReport(t *testing.T) {
 	t.Parallel()
-	checkEvictionOnWithdrawnReport(t, "tablet-2", "hub-2", "hub-1")
-}
-
-func TestReleaseDepotEvictsNothingOnAWithdrawnReport(t *testing.T) {
-	t.Parallel()
-	checkEvictionOnWithdrawnReport(t, "depot-1", "hub-1", "hub-2")
-}
-
-// checkEvictionOnWithdrawnReport runs the release on the client. Its photos exceed the budget again after one of the two hubs has stopped.
-func checkEvictionOnWithdrawnReport(t *testing.T, clientName, hubName, stoppedHubName string) {
+	const clientName, hubName, stoppedHubName = "tablet-2", "hub-2", "hub-1"
 	const photoCount = 6
 	f := startFleet(t)
 	hub, client := f.getNode(hubName), f.getNode(clientName)

@@ -142,35 +142,49 @@ func (f *fleet) runRound(name string) {
 
 // checkRevocation requires that every server accepts a credential of hub until hub revokes it.
 func (f *fleet) checkRevocation(hub *cluster.Node, name string) {
+	token := f.issueToken(hub, name)
+	f.waitForTokenStatus(token, http.StatusOK)
+	f.sendRequest(hub, http.MethodDelete, client.JoinPath("_credentials", name), nil, nil)
+	f.waitForTokenStatus(token, http.StatusUnauthorized)
+}
+
+// issueToken returns the token of a new tablet that holds sharedChannel.
+func (f *fleet) issueToken(hub *cluster.Node, name string) string {
 	var issued struct {
 		Credentials []struct {
 			Token string `json:"token"`
 		} `json:"credentials"`
 	}
-	request := fmt.Appendf(nil, `{"credentials":[{"name":%q,"role":"tablet","grants":{%q:{"read":[%q]}}}]}`, name, database, sharedChannel)
+	request := fmt.Appendf(nil, `{"credentials":[{"name":%q,"role":"tablet","grants":{%q:{"read":[%[3]q],"write":[%[3]q]}}}]}`, name, database, sharedChannel)
 	f.sendRequest(hub, http.MethodPost, "/_credentials", request, &issued)
-	waitForStatus := func(expectedStatus int) {
-		for _, n := range f.nodes {
-			if n.Config.Role == "tablet" {
-				continue
-			}
-			tlsConfig, err := n.Config.TLS.LoadClientConfig()
-			require.NoError(f.t, err)
-			device, err := client.New(client.Options{URL: n.URL(), Token: issued.Credentials[0].Token, TLS: tlsConfig})
-			require.NoError(f.t, err)
-			clustertest.WaitUntil(f.t, func() error {
-				err := device.DoJSON(f.t.Context(), http.MethodGet, client.JoinPath(database), nil, nil)
-				if err == nil && expectedStatus == http.StatusOK || remote.GetStatusCode(err) == expectedStatus {
-					return nil
-				}
-				return fmt.Errorf("credential %s on %s: expected status %d, got error %w", name, describeNode(n), expectedStatus, err)
-			})
-			device.CloseIdleConnections()
-		}
+	return issued.Credentials[0].Token
+}
+
+func (f *fleet) newDeviceClient(server *cluster.Node, token string) *client.Client {
+	tlsConfig, err := server.Config.TLS.LoadClientConfig()
+	require.NoError(f.t, err)
+	device, err := client.New(client.Options{URL: server.URL(), Token: token, TLS: tlsConfig})
+	require.NoError(f.t, err)
+	f.t.Cleanup(device.CloseIdleConnections)
+	return device
+}
+
+// waitForTokenStatus waits until every server answers a request with token with expectedStatus.
+func (f *fleet) waitForTokenStatus(token string, expectedStatus int) {
+	for _, n := range f.listServers() {
+		f.waitForTokenStatusOn(n, token, expectedStatus)
 	}
-	waitForStatus(http.StatusOK)
-	f.sendRequest(hub, http.MethodDelete, client.JoinPath("_credentials", name), nil, nil)
-	waitForStatus(http.StatusUnauthorized)
+}
+
+func (f *fleet) waitForTokenStatusOn(n *cluster.Node, token string, expectedStatus int) {
+	device := f.newDeviceClient(n, token)
+	clustertest.WaitUntil(f.t, func() error {
+		err := device.DoJSON(f.t.Context(), http.MethodGet, client.JoinPath(database), nil, nil)
+		if err == nil && expectedStatus == http.StatusOK || remote.GetStatusCode(err) == expectedStatus {
+			return nil
+		}
+		return fmt.Errorf("token on %s: expected status %d, got error %w", describeNode(n), expectedStatus, err)
+	})
 }
 
 // waitUntilConverged compares every node with the documents written since its last call, and
@@ -180,7 +194,7 @@ func (f *fleet) waitUntilConverged() {
 	for id, document := range f.expected {
 		if !document.isVerified {
 			for _, n := range f.nodes {
-				clustertest.WaitUntil(f.t, func() error { return f.compareDocument(n, database, id) })
+				f.waitForDocument(n, id)
 			}
 		}
 		document.isVerified = true
@@ -195,6 +209,21 @@ func (f *fleet) waitUntilConverged() {
 			return nil
 		})
 	}
+}
+
+// waitForDocument logs every node's tree of id if n does not reach the expected leaves.
+func (f *fleet) waitForDocument(n *cluster.Node, id string) {
+	f.t.Helper()
+	isEqual := false
+	defer func() {
+		for index := 0; !isEqual && index < len(f.nodes); index++ {
+			var tree any
+			err := f.nodes[index].Client().DoJSON(f.t.Context(), http.MethodGet, client.JoinPath(database, "_tree", id), nil, &tree)
+			f.t.Logf("tree on %s: %v, %v", describeNode(f.nodes[index]), tree, err)
+		}
+	}()
+	clustertest.WaitUntil(f.t, func() error { return f.compareDocument(n, database, id) })
+	isEqual = true
 }
 
 func (f *fleet) compareDocument(n *cluster.Node, databaseName, id string) error {

@@ -36,7 +36,8 @@ func WriterResolvesConflict(writerIndex int) bool {
 // which is deleted at once.
 func (e Edit) ResolvesConflict(generation int) bool {
 	base := e.Document.BaseGeneration
-	return e.Document.AgedGeneration > 0 && e.Author.Kind == AuthorServer && isSpreadEvent(generation-base-1, e.Generation-base, offlineConflictCount)
+	branch, _ := e.Document.GetBranch(e.Author)
+	return e.Document.AgedGeneration > 0 && e.Author.Kind == AuthorServer && isSpreadEvent(generation-base-1, branch.Generation-base, offlineConflictCount)
 }
 
 // isSpreadEvent is true for eventCount evenly spaced indices in every indexCount.

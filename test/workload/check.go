@@ -94,8 +94,9 @@ func (f *Findings) Add(other Findings) {
 }
 
 // Check compares a replica with the edit graph. The replica must hold the last revision of every
-// Required branch, may hold that of any Optional one, and holds the base revision if and only if it
-// holds no branch. It holds every losing tombstone, and no live leaf of a former document. Leaves
+// Required branch or a descendant of it, may hold that of any Optional one, and holds the base
+// revision if and only if it holds no branch.
+// It holds every losing tombstone, and no live leaf of a former document. Leaves
 // are matched by generation and content, so the check shares no code with
 // the system under test.
 func (c *Crew) Check(replicaName string, replica Replica, getPresence func(Author) Presence) Findings {
@@ -150,7 +151,10 @@ func (c *Crew) checkDocument(document *Document, allLeaves []Leaf, getPresence f
 		}
 	}
 	for _, branch := range document.Branches {
-		if branch.Generation > 0 && getPresence(branch.Author) == Required && !slices.Contains(heldAuthors, branch.Author) {
+		switch isHeld, isSuperseded := slices.Contains(heldAuthors, branch.Author), document.isSuperseded(branch, heldAuthors); {
+		case isHeld && isSuperseded:
+			kinds = append(kinds, FalseConflict)
+		case !isHeld && !isSuperseded && branch.Generation > 0 && getPresence(branch.Author) == Required:
 			kinds = append(kinds, LostEdit)
 		}
 	}

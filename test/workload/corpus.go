@@ -174,7 +174,7 @@ func (f Fleet) listCorpusFiles(crew int) Corpus {
 }
 
 // appendCorpusBody wraps a version of the file. Authors other than the server, for whom the corpus
-// has no history, add a note to the base.
+// has no history, add a note to the version that they fork from.
 func (h *History) appendCorpusBody(dst []byte, generation int) []byte {
 	file, depth := h.Document.file, generation-h.Document.BaseGeneration
 	w := newBodyWriter(dst, newStream(h.crew.fleet.Seed, streamMemberEdits, h.Document.index, newRevisionKey(h.Document, h.author, generation).version))
@@ -182,10 +182,11 @@ func (h *History) appendCorpusBody(dst []byte, generation int) []byte {
 	switch {
 	case depth <= 0:
 		w.write(string(file.base[generation-1]))
-	case h.author.Kind == AuthorServer:
+	case h.Document.getRevisionAuthor(h.author, generation).Kind == AuthorServer:
 		w.write(string(file.missed[depth-1]))
 	default:
-		w.write(string(file.base[len(file.base)-1])).write(`,"note":`).writeNote()
+		branch, _ := h.Document.GetBranch(h.author)
+		w.write(string(slices.Concat(file.base, file.missed)[len(file.base)-1+branch.ForkDepth])).write(`,"note":`).writeNote()
 	}
 	return w.write(`}`).buffer
 }

@@ -46,15 +46,17 @@ type Author struct {
 	Index int
 }
 
-// Branch is a chain of edits by one author that starts at the document's base revision.
+// Branch is a chain of edits by one author that starts at the document's base revision, or ForkDepth revisions after it.
 type Branch struct {
 	Author Author
 	// Generation is that of the branch's last revision. It is zero for AuthorInteractive.
 	Generation int
+	// ForkDepth is the number of revisions of AuthorServer between the base revision and the first edit.
+	ForkDepth int
 }
 
 // Document is the true, unpruned edit graph of one document: a chain of BaseGeneration revisions,
-// and the branches that fork from the last of them.
+// and the branches that descend from the last of them.
 type Document struct {
 	ID string
 	// BaseGeneration is zero for a photo document, which a tablet creates offline.
@@ -114,7 +116,7 @@ func (f Fleet) BuildCrew(index int) *Crew {
 	}
 	crew.addLoadedDocuments()
 	crew.addFormerDocuments()
-	for hub := range f.HubCount {
+	for hub := range min(f.HubCount, MaximumHubCount) {
 		for slot := range InteractiveDocumentCount {
 			document := crew.GetInteractiveDocument(hub, slot)
 			document.Branches = []Branch{{Author: Author{AuthorInteractive, hub}}}
@@ -173,7 +175,11 @@ func (c *Crew) addDocument(baseGeneration int) *Document {
 
 func (c *Crew) addBranch(rank int, author Author, editCount int) {
 	document := &c.Documents[rank]
-	document.Branches = append(document.Branches, Branch{author, document.BaseGeneration + editCount})
+	forkDepth := 0
+	if author.Kind == AuthorTablet {
+		forkDepth = c.countServerEditsBefore(document, c.fleet.GetTablet(author.Index).OfflinePeriod)
+	}
+	document.Branches = append(document.Branches, Branch{author, document.BaseGeneration + forkDepth + editCount, forkDepth})
 }
 
 // addServerEdits takes the hottest document from generation 60 to 900, and every hot document
@@ -241,7 +247,7 @@ func (c *Crew) addOfflineEdits(tablet Tablet) {
 	}
 }
 
-// Edit is one author's whole branch of one document.
+// Edit is one author's branch of one document, or the part of it that one period adds.
 type Edit struct {
 	Document *Document
 	Branch
@@ -252,7 +258,7 @@ func (e Edit) GetForkGeneration() int {
 	if e.Author.Kind == AuthorLoad {
 		return e.Document.AgedGeneration
 	}
-	return e.Document.BaseGeneration
+	return e.Document.BaseGeneration + e.ForkDepth
 }
 
 // ListEdits returns the author's branches in the order of writing, which is unrelated to edit frequency.
@@ -278,9 +284,7 @@ func (c *Crew) ListEdits(author Author) []Edit {
 type revisionKey struct{ documentIndex, version uint64 }
 
 func newRevisionKey(document *Document, author Author, generation int) revisionKey {
-	if generation <= document.BaseGeneration {
-		author = Author{}
-	}
+	author = document.getRevisionAuthor(author, generation)
 	return revisionKey{document.index, uint64(author.Kind)<<56 | uint64(author.Index)<<32 | uint64(generation)}
 }
 

@@ -29,6 +29,8 @@ type Fleet struct {
 	HubCount   int    `json:"hubs"`
 	DepotCount int    `json:"depots"`
 	CrewCount  int    `json:"crews"`
+	// HasGateways says that the HubCount servers are pairs of gateways, of which there may be any number.
+	HasGateways bool `json:"gateways,omitzero"`
 	// MeanDocumentCount is the mean size of a crew. Sizes range from a third of it to twice it.
 	MeanDocumentCount int `json:"mean_documents"`
 	// HasEqualCrews gives every crew the mean size.
@@ -49,6 +51,8 @@ type Fleet struct {
 	// HasOversizedEdits adds to the server's edits of each crew a body of 7 MB, 2,000 branches of one
 	// document and a photo, and to the offline edits of its first tablet another such body.
 	HasOversizedEdits bool `json:"oversized_edits,omitzero"`
+	// HasStaggeredCheckpoints makes the tablets of a crew go offline one after another during the server's edits.
+	HasStaggeredCheckpoints bool `json:"staggered_checkpoints,omitzero"`
 	// Unchanged removes every edit that would be made while the tablets are offline.
 	Unchanged bool `json:"unchanged,omitzero"`
 }
@@ -56,7 +60,7 @@ type Fleet struct {
 // Validate reports the first parameter that is out of range.
 func (f Fleet) Validate() error {
 	switch {
-	case f.HubCount < 1 || f.HubCount > MaximumHubCount:
+	case f.HubCount < 1 || f.HubCount > MaximumHubCount && !f.HasGateways:
 		return fmt.Errorf("hub count is %d, expected 1 to %d", f.HubCount, MaximumHubCount)
 	case f.CrewCount < 1:
 		return fmt.Errorf("crew count is %d, expected at least 1 (%d tablets)", f.CrewCount, TabletsPerCrew)
@@ -72,6 +76,8 @@ func (f Fleet) Validate() error {
 		return fmt.Errorf("edit style is %q, expected %s, %s or %s", f.Edits, MemberEdits, SingleMemberEdits, Rewrites)
 	case f.AgeDays < 0 || f.AgeDays > 0 && (f.Edits == Rewrites || max(f.MeanDocumentCount, f.LargeDocumentCount)*f.AgeDays > maximumAgedDocumentDays):
 		return fmt.Errorf("age is %d days, expected 0, or member edits and at most %d days times documents in a crew", f.AgeDays, maximumAgedDocumentDays)
+	case f.HasStaggeredCheckpoints && f.HasOversizedEdits:
+		return errors.New("staggered checkpoints cannot be combined with oversized edits")
 	case f.Corpus != nil && (f.AgeDays > 0 || f.HasOversizedEdits || f.LargeDocumentCount > 0):
 		return errors.New("a corpus cannot be aged, and has no oversized edits or large crew")
 	case f.Corpus != nil && f.CountDocuments(0) < minimumMeanDocumentCount:
@@ -88,6 +94,8 @@ type Tablet struct {
 	// IsRoaming tablets last synced with another server, and never with the one that they reconnect to.
 	IsRoaming         bool
 	HasPhotos, IsBusy bool
+	// OfflinePeriod is the first period whose server edits the tablet misses, below Fleet.CountPeriods.
+	OfflinePeriod int
 	// Arrival is the reconnect time as a fraction of the storm's duration, uniform in [0, 1).
 	Arrival float64
 }
@@ -96,6 +104,7 @@ type Tablet struct {
 func (f Fleet) GetTablet(index int) Tablet {
 	random := newStream(f.Seed, streamTablet, uint64(index))
 	tablet := Tablet{Index: index, Crew: index / TabletsPerCrew, Arrival: random.generateFloat()}
+	tablet.OfflinePeriod = index % f.CountPeriods()
 	quantile := f.computeQuantile(index, math.Phi)
 	tablet.IsNew = quantile < f.NewFraction || f.IsLargeCrew(tablet.Crew)
 	tablet.IsRoaming = !tablet.IsNew && 1-quantile <= f.RoamingFraction

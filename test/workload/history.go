@@ -93,7 +93,10 @@ func (h *History) advanceTo(generation int) {
 func (h *History) generateEditTime(random *stream) (unixSecond int) {
 	start, index, count := firstUnixSecond+yearSeconds, h.generation-1, h.Document.BaseGeneration
 	if h.generation > h.Document.BaseGeneration {
-		branch, _ := h.Document.GetBranch(h.author)
+		branch, _ := h.Document.GetBranch(h.Document.getRevisionAuthor(h.author, h.generation))
+		if branch.ForkDepth > 0 { // later than every edit of the server
+			start, count = start+offlineSeconds, count+branch.ForkDepth
+		}
 		start, index, count = start+offlineSeconds, index-count, branch.Generation-count
 		if count <= 0 { // an interactive branch has no last generation
 			count = offlineSeconds / 60

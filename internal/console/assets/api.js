@@ -1,21 +1,29 @@
 // Requests to the server, authenticated by the session cookie.
 
-import { extractBody } from "./json.js";
+import { extractBody, parseElements, parseMembers } from "./json.js";
 import { formatQuery } from "./route.js";
 
 /**
  * @typedef {{start: string, count: number, p50_seconds: number, p99_seconds: number}} LatencyInterval
- * @typedef {{name: string, document_count: number, conflict_count: number, disk_bytes: number, compacting: boolean}} DatabaseSummary
+ * @typedef {{name: string, document_count: number, conflict_count: number, pending_record_count: number,
+ *   disk_bytes: number, compacting: boolean}} DatabaseSummary
  * @typedef {{type: string, source: string, target: string, changes_pending: number | null, error?: string}} Task
  * @typedef {{active_sessions: number, queue_depth: number, failed_sessions: number, latency: LatencyInterval[]}} SyncStatistics
  * @typedef {{name: string, role: string, time: string, problems: string[], disk_bytes: number,
  *   sync: SyncStatistics, databases: DatabaseSummary[], tasks: Task[]}} Overview
- * @typedef {{name: string, role: string, version: string, state: string, last_contact: string,
- *   lag_seconds: number, set_aside_count: number}} Device
- * @typedef {{time: string, counts: Record<string, number>, match_count: number, page_length: number, devices: Device[]}} DevicePage
+ * @typedef {{name: string, role: string, version: string, state: string, last_contact?: string, server?: string,
+ *   groups?: string[], lag_seconds: number, set_aside_count: number, pending_edits: number, refused_count: number}} Device
+ * @typedef {{time: string, counts: Record<string, number>, match_count: number, pending_count: number, page_length: number, devices: Device[]}} DevicePage
  * @typedef {{rev: string, deleted: boolean}} Leaf
- * @typedef {{leaves: Leaf[], revisions: {rev: string, parent?: string}[], delete_conflict?: boolean, channels: string[]}} Tree leaves are in winner order
+ * @typedef {{leaves: Leaf[], revisions: {rev: string, parent?: string}[], delete_conflict?: boolean, channel_conflict?: boolean, channels: string[]}} Tree leaves are in winner order
  * @typedef {{revision: string, body: string}} Version
+ * @typedef {{author: string | null, uploaded_by: string | null, time: string | null}} Authorship
+ * @typedef {Authorship & {value?: string}} Side here and below, a value is JSON text
+ * @typedef {{rev: string, changes?: {path: string, base?: string, merged?: string, winner?: Side, loser?: Side, conflict: boolean}[]}} DiffRow
+ * @typedef {Authorship & {rev: string, automatic: boolean, changes?: {path: string, from?: string, to?: string}[]}} HistoryRow
+ * @typedef {{id: string, document: string, senders: string[], received_at: string, reason: string}} PendingRecord
+ * @typedef {PendingRecord & {current_channels?: string[], claimed_channels: string[],
+ *   leaves: {_attachments?: Record<string, {content_sha256: string, length: number}>}[]}} RecordDetails
  */
 
 /** An error response of the server. */
@@ -111,7 +119,7 @@ export async function fetchDocumentRows(database, startID, limit) {
 /**
  * @param {string} database
  * @param {{channel?: string, after?: string, limit: number}} query
- * @returns {Promise<{rows: {id: string, rev: string, conflicts: string[], delete_conflict?: boolean}[], next: string | null}>}
+ * @returns {Promise<{rows: {id: string, rev: string, conflicts: string[], delete_conflict?: boolean, channel_conflict?: boolean}[], next: string | null}>}
  */
 export async function fetchConflicts(database, query) {
   return JSON.parse(await fetchText(formatURL([database, "_conflicts"], query)));
@@ -124,6 +132,37 @@ export async function fetchConflicts(database, query) {
  */
 export async function fetchTree(database, id) {
   return JSON.parse(await fetchText(formatURL([database, "_tree", id])));
+}
+
+const valueMembers = new Set(["base", "merged", "value", "from", "to"]);
+
+/**
+ * @param {string} text a response of _diff or _history
+ * @returns {any} its content, with the values of documents left as text
+ */
+function parseChanges(text) {
+  if (text.startsWith("[")) return parseElements(text).map(parseChanges);
+  if (!text.startsWith("{")) return JSON.parse(text);
+  return Object.fromEntries([...parseMembers(text)].map(([name, value]) => [name, valueMembers.has(name) ? value : parseChanges(value)]));
+}
+
+/**
+ * @param {string} database
+ * @param {string} id
+ * @returns {Promise<{winner: string, rows: DiffRow[]}>}
+ */
+export async function fetchDiff(database, id) {
+  return parseChanges(await fetchText(formatURL([database, "_diff", id], { merged: true })));
+}
+
+/**
+ * @param {string} database
+ * @param {string} id
+ * @param {{after?: string, limit: number}} query
+ * @returns {Promise<{rows: HistoryRow[], next: string | null}>}
+ */
+export async function fetchHistory(database, id, query) {
+  return parseChanges(await fetchText(formatURL([database, "_history", id], query)));
 }
 
 /**
@@ -171,4 +210,51 @@ export async function postResolution(database, id, leaves, keptRevision, body, k
   const request = `{"leaves":${JSON.stringify(leaves)},"keep":${JSON.stringify(keptRevision)},` +
     `"discard_attachments":${!keepsAllAttachments},"doc":${body}}`;
   await fetchText(formatURL([database, "_resolve", id]), { method: "POST", body: request });
+}
+
+/**
+ * @param {string} database
+ * @param {{sender?: string, after?: string, limit: number}} query
+ * @returns {Promise<{total_rows: number, rows: PendingRecord[], next: string | null}>}
+ */
+export async function fetchRecords(database, query) {
+  return JSON.parse(await fetchText(formatURL([database, "_quarantine"], query)));
+}
+
+/**
+ * @param {string} database
+ * @param {string} id
+ * @returns {Promise<string>} the RecordDetails as the server sent them
+ */
+export async function fetchRecordText(database, id) {
+  return fetchText(formatURL([database, "_quarantine", id]));
+}
+
+/**
+ * @param {string} database
+ * @param {string} id
+ * @param {string} sha256
+ * @returns {string}
+ */
+export function formatRecordAttachmentURL(database, id, sha256) {
+  return formatURL([database, "_quarantine", id, sha256]);
+}
+
+/**
+ * @param {string} database
+ * @param {string} id
+ * @param {boolean} acceptsMove
+ * @returns {Promise<void>}
+ */
+export async function releaseRecord(database, id, acceptsMove) {
+  await fetchText(formatURL([database, "_quarantine", id, "_release"], { accept_move: acceptsMove }), { method: "POST" });
+}
+
+/**
+ * @param {string} database
+ * @param {string} id
+ * @returns {Promise<void>}
+ */
+export async function discardRecord(database, id) {
+  await fetchText(formatURL([database, "_quarantine", id]), { method: "DELETE" });
 }

@@ -3,7 +3,10 @@
 import { fetchTree, fetchVersion, formatAttachmentURL } from "./api.js";
 import { createActionListener, createBadge, createCard, createElement, createErrorOutput, createPager, createTable, isolateStrings } from "./dom.js";
 import { formatBytes, formatChannels, formatCount } from "./format.js";
+import { createHistoryCards } from "./history.js";
+import { createInboxBar } from "./inbox.js";
 import { listAttachments } from "./json.js";
+import { createMergeCards } from "./merge.js";
 import { createComparisonCard, createResolutionEditor } from "./resolution.js";
 import { pinSnapshot, takeSnapshot } from "./review.js";
 import { formatChangedLink } from "./route.js";
@@ -30,13 +33,17 @@ export async function renderDocument({ database, parameters }) {
   const version = await fetchVersion(database, id, selected.rev);
   const winnerVersion = selected === winner ? version : await fetchVersion(database, id, winner.rev);
   const comparable = selected !== winner && !selected.deleted;
+  const [mergeCards, historyCards] = await Promise.all([createMergeCards(database, id, current, winnerVersion), createHistoryCards(database, id, parameters.history)]);
   const editor = createResolutionEditor(database, id, tree);
   return [
+    ...createInboxBar(database, id),
     editor.changes,
+    ...mergeCards,
     createTreeCard(tree, current.liveRevisions.length, skip, selected.rev),
-    ...(current.hasDeleteConflict ? [createDeleteConflictCard(database, id, current, winnerVersion)] : []),
+    ...(current.hasDeleteConflict || current.hasChannelConflict ? [createWinnerConflictCard(database, id, current, winnerVersion)] : []),
     comparable ? createComparisonCard(database, id, winnerVersion, version, editor.chooseVersion) : createBodyCard(database, id, version),
     editor.card,
+    ...historyCards,
   ];
 }
 
@@ -51,7 +58,8 @@ function createTreeCard(tree, liveCount, skip, selectedRevision) {
   const [winner, ...others] = tree.leaves;
   const shown = others.slice(skip, skip + leavesPerPage);
   const parents = new Map(tree.revisions.map(({ rev, parent }) => [rev, parent]));
-  const conflicts = [liveCount > 1 && `${formatCount(liveCount)} live leaves`, tree.delete_conflict && "edit against delete"].filter(Boolean).join(", ");
+  const conflicts = [liveCount > 1 && `${formatCount(liveCount)} live leaves`, tree.delete_conflict && "edit against delete",
+    tree.channel_conflict && "edit against channels"].filter(Boolean).join(", ");
   const badge = conflicts ? createBadge(conflicts, "warning") : createBadge(liveCount ? "no conflict" : "deleted", liveCount ? "good" : "neutral");
   const formatPageLink = (/** @type {number} */ start) => formatChangedLink({ skip: start, revision: undefined });
   const lastSkip = Math.floor((others.length - 1) / leavesPerPage) * leavesPerPage;
@@ -72,7 +80,7 @@ function createTreeCard(tree, liveCount, skip, selectedRevision) {
  * @param {Version} winner
  * @returns {HTMLElement}
  */
-function createDeleteConflictCard(database, id, current, winner) {
+function createWinnerConflictCard(database, id, current, winner) {
   const reviewed = pinSnapshot(database, id, current);
   const liveCount = current.liveRevisions.length;
   const errorOutput = createErrorOutput();
@@ -81,11 +89,14 @@ function createDeleteConflictCard(database, id, current, winner) {
     click: createActionListener(errorOutput, () =>
       resolveConflict(database, id, current, { reviewed, revision: winner.revision, body, keepsAllAttachments: true })),
   }, label);
-  return createCard("Edited and deleted", null,
+  const [title, explanation, deleteLabel] = current.hasDeleteConflict
+    ? ["Edited and deleted", "One node deleted this document while another edited it, so it is live again.", "Delete again"]
+    : ["Edited in other channels", `No live leaf names the current channels, ${formatChannels(current.channels)}.`, "Delete"];
+  return createCard(title, null,
     createElement("div", { class: "resolution" }, errorOutput, createElement("footer", {},
-      createElement("span", { class: "muted" }, "One node deleted this document while another edited it, so it is live again.",
+      createElement("span", { class: "muted" }, explanation,
         liveCount > 1 && ` Delete all ${formatCount(liveCount)} live leaves, or keep an edit with a version below.`),
-      createButton("Delete again", '{"_deleted":true}'), liveCount === 1 && createButton("Keep the edit", winner.body))));
+      createButton(deleteLabel, '{"_deleted":true}'), liveCount === 1 && createButton("Keep the edit", winner.body))));
 }
 
 /**

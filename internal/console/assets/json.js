@@ -121,3 +121,57 @@ export function hasSameMembers(left, right) {
   const normalize = (/** @type {string} */ text) => splitMembers(text).filter((member) => !/^"_(id|rev|attachments)":/.test(member)).sort().join();
   return normalize(left) === normalize(right);
 }
+
+/**
+ * @param {string} text a valid JSON array
+ * @returns {string[]} the text of each element
+ */
+export function parseElements(text) {
+  return indentJSON(text).slice(1, -1).trim().split(/,\n {2}(?=\S)/).filter(Boolean);
+}
+
+/**
+ * @param {string} pointer a JSON Pointer
+ * @returns {string[]}
+ */
+export function splitPointer(pointer) {
+  return pointer.split("/").slice(1).map((segment) => segment.replaceAll("~1", "/").replaceAll("~0", "~"));
+}
+
+/**
+ * @param {string} text a valid JSON object or array
+ * @returns {Map<string, string>} its members by name, or its elements by index
+ */
+function parseChildren(text) {
+  return text.startsWith("[") ? new Map(parseElements(text).map((element, index) => [String(index), element])) : parseMembers(text);
+}
+
+/**
+ * @param {string} text a valid JSON object
+ * @param {string} pointer passes only through objects and arrays
+ * @returns {string | undefined} the text of the value
+ */
+export function findValue(text, pointer) {
+  /** @type {string | undefined} */
+  let value = text;
+  for (const segment of splitPointer(pointer)) value &&= parseChildren(value).get(segment);
+  return value;
+}
+
+/**
+ * @param {string} text a valid JSON object
+ * @param {string} pointer passes only through objects and arrays
+ * @param {string | undefined} value undefined removes the member
+ * @returns {string} the object, indented
+ */
+export function replaceValue(text, pointer, value) {
+  /** @type {(container: string, segments: string[]) => string} */
+  const replaceChild = (container, [name, ...rest]) => {
+    const children = parseChildren(container);
+    const child = rest.length ? replaceChild(children.get(name) ?? "{}", rest) : value;
+    if (child === undefined) children.delete(name);
+    else children.set(name, child);
+    return container.startsWith("[") ? `[${[...children.values()].join()}]` : formatObject(children);
+  };
+  return replaceChild(text, splitPointer(pointer));
+}

@@ -3,6 +3,7 @@
 import { fetchConflicts, fetchDocumentRows, RequestError } from "./api.js";
 import { createCard, createElement, createPager, createSearch, createTable } from "./dom.js";
 import { abbreviateRevision, formatCount } from "./format.js";
+import { saveFilter } from "./inbox.js";
 import { formatChangedLink, formatLink, removeParameter } from "./route.js";
 
 /** @import {PageContext} from "./main.js" */
@@ -11,10 +12,11 @@ const pageLength = 50;
 
 /**
  * @param {string} id
+ * @param {Record<string, string>} [parameters]
  * @returns {HTMLElement}
  */
-function createDocumentLink(id) {
-  return createElement("a", { class: "mono", href: formatLink("document", { id }) }, id);
+export function createDocumentLink(id, parameters) {
+  return createElement("a", { class: "mono", href: formatLink("document", { id, ...parameters }) }, id);
 }
 
 /**
@@ -52,13 +54,14 @@ export async function renderConflicts({ overview, database, parameters }) {
     if (!(error instanceof RequestError) || error.status !== 400) throw error;
     return [createCard(title, search, createElement("p", { class: "alert", role: "alert" }, error.message))];
   }
+  saveFilter(database, channel);
   const { rows, next } = page;
   if (rows.length === 0 && after) return renderConflicts({ overview, database, parameters: removeParameter(parameters, "after") });
   const total = overview.databases.find((entry) => entry.name === database)?.conflict_count ?? 0;
   return [createCard(title, search,
     createTable(["Id", "Winning revision", "Kind", "#Live leaves"], rows.map((row) =>
-      [createDocumentLink(row.id), createElement("code", {}, abbreviateRevision(row.rev)),
-        row.delete_conflict ? "edit against delete" : "edit against edit", formatCount(row.conflicts.length + 1)]), channel ? `No conflicts in the channel "${channel}".` : "No conflicts."),
+      [createDocumentLink(row.id, { inbox: "1", channel }), createElement("code", {}, abbreviateRevision(row.rev)),
+        row.delete_conflict ? "edit against delete" : row.channel_conflict ? "edit against channels" : "edit against edit", formatCount(row.conflicts.length + 1)]), channel ? `No conflicts in the channel "${channel}".` : "No conflicts."),
     createPager(`${formatCount(total)} in the database`, {
       First: after && formatChangedLink({ after: undefined }),
       Next: next ? formatChangedLink({ after: next }) : undefined,

@@ -6,9 +6,11 @@ import { renderDocument } from "./document.js";
 import { createActionListener, createBadge, createElement, createErrorOutput } from "./dom.js";
 import { deleteAllDrafts } from "./drafts.js";
 import { formatCount } from "./format.js";
+import { formatInboxLink } from "./inbox.js";
 import { replaceContent } from "./interaction.js";
 import { renderConflicts, renderDocuments } from "./lists.js";
 import { renderOverview } from "./overview.js";
+import { renderQuarantine } from "./quarantine.js";
 import { unpinSnapshot } from "./review.js";
 import { formatChangedLink, formatLink, openLink, readRoute } from "./route.js";
 
@@ -24,6 +26,7 @@ const pages = new Map([
   ["devices", { title: "Devices", render: renderDevices }],
   ["documents", { title: "Documents", render: renderDocuments }],
   ["conflicts", { title: "Conflicts", render: renderConflicts }],
+  ["quarantine", { title: "Quarantine", render: renderQuarantine }],
   ["document", { title: "", render: renderDocument }],
 ]);
 
@@ -61,8 +64,9 @@ let shownSubject = "";
 
 /** @returns {string} the page of the navigation that the route belongs to */
 function getSection() {
-  const { page } = readRoute();
-  return page === "document" ? "documents" : page;
+  const { page, parameters } = readRoute();
+  if (page !== "document") return page;
+  return parameters.inbox ? "conflicts" : "documents";
 }
 
 /**
@@ -128,10 +132,11 @@ function createBrand() {
 function showShell(overview, problems) {
   if (!content.isConnected) document.body.replaceChildren(...shell);
   const { page, parameters } = readRoute();
-  const conflictCount = overview?.databases.find((entry) => entry.name === parameters.database)?.conflict_count;
+  const summary = overview?.databases.find((entry) => entry.name === parameters.database);
+  const counts = new Map([["conflicts", summary?.conflict_count], ["quarantine", summary?.pending_record_count]]);
   replaceContent(navigation, [...pages].filter(([, { title }]) => title).map(([name, { title }]) =>
-    createElement("a", { href: formatLink(name), "aria-current": name === getSection() && "page" },
-      title, name === "conflicts" && conflictCount ? createElement("span", {}, formatCount(conflictCount)) : null)), true);
+    createElement("a", { href: name === "conflicts" ? formatInboxLink() : formatLink(name), "aria-current": name === getSection() && "page" },
+      title, counts.get(name) ? createElement("span", {}, formatCount(counts.get(name) ?? 0)) : null)), true);
   if (overview) {
     nodeLabel.textContent = `${overview.name} · ${overview.role}`;
     replaceContent(selector, overview.databases.map(({ name }) => createElement("option", {}, name)), true);

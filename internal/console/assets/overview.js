@@ -1,6 +1,6 @@
 import { fetchDevices } from "./api.js";
 import { createLatencyChart } from "./chart.js";
-import { deviceStates } from "./devices.js";
+import { listDeviceStates } from "./devices.js";
 import { createBadge, createCard, createElement, createTable } from "./dom.js";
 import { formatBytes, formatCount, formatDuration } from "./format.js";
 import { formatChangedLink, formatLink } from "./route.js";
@@ -79,7 +79,7 @@ function createContactCard(devices) {
   const counts = devices?.counts ?? {};
   const total = Object.values(counts).reduce((sum, count) => sum + count, 0);
   return createCard("Devices by last contact", createElement("span", { class: "muted" }, formatCount(total)),
-    ...Object.entries(deviceStates).map(([state, { label, tone }]) =>
+    ...listDeviceStates(counts).map(([state, { label, tone }]) =>
       createElement("a", { class: "bar", href: formatLink("devices", { state }) },
         createElement("span", {}, label), createElement("strong", {}, formatCount(counts[state] ?? 0)),
         createElement("progress", { class: tone, max: Math.max(total, 1), value: counts[state] ?? 0 }))));

@@ -67,7 +67,7 @@ export function createResolutionEditor(database, id, tree) {
     openLink();
   };
   const otherCount = current.liveRevisions.length - 1;
-  const isConflicted = otherCount > 0 || current.hasDeleteConflict;
+  const isConflicted = otherCount > 0 || current.hasDeleteConflict || current.hasChannelConflict;
   const card = createCard("Resolution", null, createElement("form", {
     class: "resolution",
     submit: createActionListener(errorOutput, async () => draft && resolveConflict(database, id, current, { ...draft, body: validateBody(editor.value) })),

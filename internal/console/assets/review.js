@@ -5,7 +5,7 @@ import { abbreviateRevision, formatChannels, formatCount } from "./format.js";
 import { formatChangedLink } from "./route.js";
 
 /** @import {Tree} from "./api.js" */
-/** @typedef {{liveRevisions: string[], tombstones: string[], hasDeleteConflict: boolean, channels: string[]}} Snapshot revisions are in winner order */
+/** @typedef {{liveRevisions: string[], tombstones: string[], hasDeleteConflict: boolean, hasChannelConflict: boolean, channels: string[]}} Snapshot revisions are in winner order */
 
 const maxListedLeafCount = 20;
 
@@ -18,7 +18,8 @@ let openDocument;
  */
 export function takeSnapshot(tree) {
   const listRevisions = (/** @type {boolean} */ deleted) => tree.leaves.filter((leaf) => leaf.deleted === deleted).map((leaf) => leaf.rev);
-  return { liveRevisions: listRevisions(false), tombstones: listRevisions(true), hasDeleteConflict: tree.delete_conflict ?? false, channels: tree.channels };
+  return { liveRevisions: listRevisions(false), tombstones: listRevisions(true), channels: tree.channels,
+    hasDeleteConflict: tree.delete_conflict ?? false, hasChannelConflict: tree.channel_conflict ?? false };
 }
 
 /**

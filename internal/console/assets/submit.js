@@ -6,7 +6,7 @@ import { saveDraft } from "./drafts.js";
 import { formatChannels } from "./format.js";
 import { compactJSON, hasSameMembers, listAttachments, replaceMember } from "./json.js";
 import { isSameSnapshot, takeSnapshot, unpinSnapshot } from "./review.js";
-import { formatLink, openLink } from "./route.js";
+import { formatLink, openLink, readRoute } from "./route.js";
 
 /** @import {Draft} from "./drafts.js" */
 /** @import {Snapshot} from "./review.js" */
@@ -18,9 +18,10 @@ import { formatLink, openLink } from "./route.js";
  * @param {string} id
  * @param {Snapshot} current what the page shows
  * @param {Resolution} resolution
+ * @param {() => Promise<string | undefined>} [findNextLink] returns the page to open instead
  * @returns {Promise<void>}
  */
-export async function resolveConflict(database, id, current, resolution) {
+export async function resolveConflict(database, id, current, resolution, findNextLink) {
   if (!isSameSnapshot(resolution.reviewed, current)) {
     throw new Error("The document has changed, so nothing was written. Review and accept the changes at the top of the page; your text is kept.");
   }
@@ -43,7 +44,8 @@ export async function resolveConflict(database, id, current, resolution) {
   }
   saveDraft(database, id, undefined);
   unpinSnapshot();
-  openLink(formatLink("document", { id }));
+  const { inbox, channel } = readRoute().parameters;
+  openLink(await findNextLink?.().catch(() => undefined) ?? formatLink("document", { id, inbox, channel }));
 }
 
 /**

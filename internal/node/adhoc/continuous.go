@@ -6,7 +6,9 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	"reflect"
+	"slices"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -37,6 +39,13 @@ type storedReplication struct {
 	DirectoryID int64 `json:"marker_time"`
 	// Nonce names the cancellation marker. A request that replaces a running one keeps it. It is empty up to 0.3.0.
 	Nonce string `json:"nonce"`
+	// IsSuspended is set by SuspendResumed.
+	IsSuspended bool `json:"is_suspended,omitzero"`
+}
+
+func (s storedReplication) encode() ([]byte, error) {
+	// An empty filter differs from none.
+	return json.Marshal(s, json.FormatNilSliceAsNull(true), json.FormatNilMapAsNull(true))
 }
 
 // addContinuousReplication stores request and starts it, unless the same request is running.
@@ -48,7 +57,7 @@ func (m *Manager) addContinuousReplication(ctx context.Context, request Request)
 		return err
 	}
 	defer m.lockConfiguration()()
-	id, stored := request.ID(), storedReplication{request, m.options.DirectoryID, rand.Text()}
+	id, stored := request.ID(), storedReplication{Request: request, DirectoryID: m.options.DirectoryID, Nonce: rand.Text()}
 	m.mutex.Lock()
 	running := m.replications[id]
 	m.mutex.Unlock()
@@ -59,8 +68,7 @@ func (m *Manager) addContinuousReplication(ctx context.Context, request Request)
 		}
 		stored.Nonce = cmp.Or(running.nonce, stored.Nonce)
 	}
-	// An empty filter differs from none.
-	encoded, err := json.Marshal(stored, json.FormatNilSliceAsNull(true), json.FormatNilMapAsNull(true))
+	encoded, err := stored.encode()
 	if err != nil {
 		return fmt.Errorf("%w: the replication request is not valid UTF-8", ErrInvalidRequest)
 	}
@@ -108,8 +116,10 @@ func (m *Manager) Resume() error {
 		// The decoder's error may quote a credential.
 		if json.Unmarshal(value, &stored) != nil {
 			m.options.Logger.Error("a stored replication is unreadable and was not started", "key", key)
-		} else if stored.DirectoryID != m.options.DirectoryID {
+		} else if stored.DirectoryID != m.options.DirectoryID || stored.IsSuspended {
 			m.addSuspendedReplication(stored.Request, errSuspended)
+		} else if m.isDiskOld {
+			m.suspendReplication(stored.Request)
 		} else {
 			// Every copy of a request without a nonce derives the same one, also a snapshot that precedes the upgrade.
 			stored.Nonce = cmp.Or(stored.Nonce, fmt.Sprintf("%s-%x", stored.ID(), stored.DirectoryID))
@@ -117,6 +127,33 @@ func (m *Manager) Resume() error {
 		}
 		return nil
 	})
+}
+
+// SuspendResumed suspends what Resume has started, because the disk has turned out to be old and may predate a cancellation.
+func (m *Manager) SuspendResumed() {
+	defer m.lockConfiguration()()
+	m.isDiskOld = true
+	m.mutex.Lock()
+	running := slices.Collect(maps.Values(m.replications))
+	m.mutex.Unlock()
+	for _, r := range running {
+		if r.isResumed {
+			r.stop(errSuspended)
+			m.suspendReplication(r.request)
+		}
+	}
+}
+
+// suspendReplication is addSuspendedReplication that outlasts a restart.
+func (m *Manager) suspendReplication(request Request) {
+	m.addSuspendedReplication(request, errSuspended)
+	encoded, err := storedReplication{Request: request, IsSuspended: true}.encode()
+	if err == nil {
+		err = m.storeReplication(request.ID(), encoded)
+	}
+	if err != nil {
+		m.options.Logger.Error("cannot store the suspension, so the replication resumes at the next start", "id", request.ID(), "error", err)
+	}
 }
 
 // addSuspendedReplication lists request among the tasks, with cause as its error. It requires configurationMutex.
@@ -131,7 +168,7 @@ func (m *Manager) addSuspendedReplication(request Request, cause error) {
 func (m *Manager) startContinuousReplication(stored storedReplication, isResumed bool) {
 	request := stored.Request
 	ctx, r, unregister := m.registerReplication(m.options.Supervisor.Lifetime(), request)
-	r.nonce = stored.Nonce
+	r.nonce, r.isResumed = stored.Nonce, isResumed
 	r.isVerified.Store(!isResumed || len(r.listMarkedEndpoints()) == 0)
 	logger := m.options.Logger.With("source", request.Source.redact(), "target", request.Target.redact())
 	logger.Info("continuous replication started")

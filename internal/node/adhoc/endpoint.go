@@ -4,14 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"net/url"
 	"path"
+	"slices"
 	"strings"
 	"time"
-
-	"github.com/go-json-experiment/json"
 
 	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/replicate"
@@ -64,6 +62,8 @@ func (m *Manager) resolveEndpoint(ctx context.Context, endpoint Endpoint, create
 	switch {
 	case store.IsSystemDatabase(resolved.name):
 		err = fmt.Errorf("%w: system database %q cannot be replicated", ErrInvalidRequest, resolved.name)
+	case m.options.Store.ShardLayout().IsSharded(resolved.name) && !slices.Contains(m.options.Store.DatabaseNames(), resolved.name):
+		err = fmt.Errorf("%w: database %q is sharded, expected its URL in place of its name", ErrInvalidRequest, resolved.name)
 	case create:
 		resolved.local, err = m.options.Store.OpenOrCreateDatabase(resolved.name)
 	default:
@@ -113,14 +113,20 @@ func (m *Manager) probeServer(ctx context.Context, e *resolvedEndpoint, create b
 	if err := m.callServer(ctx, e, http.MethodGet, "", "", &welcome); err != nil && !replicate.IsRefusal(err) {
 		return false, err
 	}
-	e.isCoppice = welcome.Vendor.Name == "Coppice"
-	err = m.callServer(ctx, e, http.MethodGet, escapedName, "", new(struct{}))
+	var info struct {
+		Cluster struct {
+			ShardCount int `json:"q"`
+		} `json:"cluster"`
+	}
+	err = m.callServer(ctx, e, http.MethodGet, escapedName, "", &info)
+	// The hubs of a sharded database serve it only by CouchDB's protocol, even to themselves.
+	e.isCoppice = welcome.Vendor.Name == "Coppice" && info.Cluster.ShardCount == 0
 	if create && remote.GetStatusCode(err) == http.StatusNotFound {
 		if err = m.callServer(ctx, e, http.MethodPut, escapedName, "", new(struct{})); remote.GetStatusCode(err) == http.StatusPreconditionFailed {
 			err = nil
 		}
 	}
-	return welcome.Instance == m.options.InstanceID, err
+	return welcome.Instance == m.options.InstanceID && e.isCoppice, err
 }
 
 func (m *Manager) callServer(ctx context.Context, e *resolvedEndpoint, method, escapedPath, body string, reply any) error {
@@ -139,9 +145,5 @@ func (m *Manager) callServer(ctx context.Context, e *resolvedEndpoint, method, e
 	if err != nil {
 		return err
 	}
-	defer response.Body.Close()
-	if response.StatusCode >= http.StatusMultipleChoices {
-		return remote.ReadStatusError(response)
-	}
-	return json.UnmarshalRead(io.LimitReader(response.Body, 1<<20), reply)
+	return remote.DecodeReply(response, 1<<20, reply)
 }

@@ -39,7 +39,6 @@ type Options struct {
 	// DirectoryID differs between copies of the data directory.
 	DirectoryID         int64
 	BuildSessionOptions func(*store.Handle) replicate.Options
-	NewAttestor         func(*store.Database) replicate.Attestor
 	NewClient           func(database *store.Database, prepare func(replicate.Server) (replicate.ClientOptions, error)) *replicate.Client
 }
 
@@ -49,6 +48,8 @@ type Manager struct {
 	// configurationMutex serializes changes of the continuous replications. It is a channel because it
 	// is held while sessions end.
 	configurationMutex chan struct{}
+	// isDiskOld is set by SuspendResumed, which may precede Resume. configurationMutex guards it.
+	isDiskOld bool
 
 	mutex        sync.Mutex
 	replications map[string]*replication

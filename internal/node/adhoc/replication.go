@@ -84,6 +84,8 @@ type replication struct {
 	nonce string
 	// isVerified tells that no endpoint has the cancellation marker of nonce.
 	isSuspended, isVerified atomic.Bool
+	// isResumed tells that the request was stored before the node started. Manager.configurationMutex guards it.
+	isResumed bool
 
 	mutex sync.Mutex
 	task  tasks.Task

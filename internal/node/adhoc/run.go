@@ -80,7 +80,7 @@ func (m *Manager) transfer(ctx context.Context, source, target resolvedEndpoint,
 				task.RecordFailure(statistics.LastError)
 			}
 			for _, failure := range statistics.Failures {
-				task.Deferred = append(task.Deferred, replicate.Deferral{ID: failure.ID, Reason: failure.Reason})
+				task.Deferred = append(task.Deferred, replicate.Deferral{ID: failure.ID, Reason: failure.Reason, Code: protocol.ReasonRefused})
 			}
 		})
 	}
@@ -113,7 +113,6 @@ func (m *Manager) transferNatively(ctx context.Context, handle *store.Handle, ot
 	options := replicate.ClientOptions{Options: m.options.BuildSessionOptions(handle), Push: push, Pull: !push, Continuous: request.Continuous}
 	options.PushChannels, options.PullChannels = request.Channels, request.Channels
 	options.OnProgress, options.Uncompressed = record, other.local != nil
-	options.Attestor = m.options.NewAttestor(handle.Database())
 	if request.DocumentIDs != nil || request.Selector != nil {
 		var err error
 		if options.Filter, err = replicate.NewDocumentFilter(request.DocumentIDs, request.Selector); err != nil {

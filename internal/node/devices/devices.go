@@ -1,4 +1,4 @@
-// Package devices records the nodes that sync with a server.
+// Package devices records the nodes that sync with a server, and combines the reports of many servers.
 package devices
 
 import (
@@ -15,17 +15,20 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/portmere/coppice/internal/notify"
+	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
 )
 
 const (
 	devicePrefix = "device/"
-	// heartbeatPrefix is followed by an epoch. The value is the last time at which the devices that
-	// are stored as connected in that epoch still were. It is deleted when none is.
+	// heartbeatPrefix is followed by an epoch. The value is a time since which each device that
+	// is stored as connected in that epoch has been in contact. It is deleted when none is.
 	heartbeatPrefix = "device-heartbeat/"
-	// heartbeatInterval bounds how stale the times of a connected device are after a crash.
-	heartbeatInterval  = 10 * time.Second
+	// heartbeatInterval is added to the staleness of the times of a connected device after a crash.
+	heartbeatInterval = 10 * time.Second
+	// maxIdleSilence is the longest time between two messages of a healthy idle device.
+	maxIdleSilence     = replicate.IdleHeartbeatInterval + 5*time.Second
 	maxDeviceTextBytes = 256
 	// maxCachedDevices exceeds the number of devices in a fleet of 40,000.
 	maxCachedDevices = 1 << 16
@@ -39,14 +42,31 @@ type Device struct {
 	// Version is the software version in the latest session, or "" if that is unknown.
 	Version      string    `json:"version"`
 	Connected    bool      `json:"connected"`
-	LastContact  time.Time `json:"last_contact"`
+	LastContact  time.Time `json:"last_contact,omitzero"`
 	LastCaughtUp time.Time `json:"last_caught_up,omitzero"`
 	// LagSeconds is the time since the device was last known to be caught up, or else since its
-	// first contact.
+	// first contact. It is 0 while a session is caught up, and no heartbeat is overdue.
 	LagSeconds           int64     `json:"lag_seconds"`
-	FirstContact         time.Time `json:"first_contact"`
+	FirstContact         time.Time `json:"first_contact,omitzero"`
 	AcknowledgedSequence uint64    `json:"acknowledged_sequence"`
 	DeferredCount        int       `json:"set_aside_count"`
+	// PendingEdits counts the documents that the device had offered and the server had not merged, and RefusedCount those of them
+	// that the server or its upstream had refused. An interrupted session leaves an estimate.
+	PendingEdits int `json:"pending_edits"`
+	RefusedCount int `json:"refused_count"`
+	// Server names the node with which the device had its last contact. Only a Report has it.
+	Server string `json:"server,omitzero"`
+	// CredentialName is set if it differs from Name. A Report has it as its Name instead.
+	CredentialName string `json:"credential,omitzero"`
+}
+
+func (d *Device) computeLagSeconds(now time.Time) int64 {
+	return int64(max(0, now.Sub(cmp.Or(d.LastCaughtUp, d.FirstContact)).Seconds()))
+}
+
+func newReport(database *store.Database, device Device, isCaughtUp bool, reportedAt time.Time) Report {
+	device.Name, device.CredentialName, device.LagSeconds = cmp.Or(device.CredentialName, device.Name), "", 0
+	return Report{database.LogicalName(), device, isCaughtUp, reportedAt}
 }
 
 // storedDevice is the record of a Device.
@@ -81,6 +101,9 @@ type deviceKey struct {
 
 // Registry holds the devices that are connected or not yet stored.
 type Registry struct {
+	// OnReports, unless nil, receives in Flush the devices that have changed, and each connected one every ReportInterval.
+	OnReports func([]Report)
+
 	requestFlush func()
 	logger       *slog.Logger
 
@@ -88,7 +111,7 @@ type Registry struct {
 	entries map[deviceKey]*deviceConnection
 	dirty   map[deviceKey]*deviceConnection
 	// heartbeats holds the databases that have a stored heartbeat.
-	heartbeats map[*store.Database]bool
+	heartbeats map[*store.Database]time.Time
 	// stored saves the next session of a device a read from the store.
 	stored *lru.Cache[storedDeviceKey, Device]
 }
@@ -104,21 +127,20 @@ func NewRegistry(requestFlush func(), logger *slog.Logger) *Registry {
 	stored, _ := lru.New[storedDeviceKey, Device](maxCachedDevices) // fails only if the size is not positive
 	return &Registry{
 		requestFlush: requestFlush, logger: logger, stored: stored,
-		entries: map[deviceKey]*deviceConnection{}, dirty: map[deviceKey]*deviceConnection{}, heartbeats: map[*store.Database]bool{},
+		entries: map[deviceKey]*deviceConnection{}, dirty: map[deviceKey]*deviceConnection{}, heartbeats: map[*store.Database]time.Time{},
 	}
 }
 
 // deviceConnection is guarded by Registry.mutex.
 type deviceConnection struct {
-	registry     *Registry
-	key          deviceKey
-	device       Device
-	sessionCount int
-	// caughtUpCount is the number of sessions that are caught up.
-	caughtUpCount      int
+	registry           *Registry
+	key                deviceKey
+	device             Device
+	sessions           []*Session
 	isStoredAsCaughtUp bool
-	// The times of a connected device advance although it may be silent. These two replace them when its last session ends.
-	confirmedContact, confirmedCaughtUp time.Time
+	// reportedAt and reportedPendingEdits describe the latest report.
+	reportedAt           time.Time
+	reportedPendingEdits int
 }
 
 // Session is one session of a device. Registry.mutex guards it.
@@ -126,6 +148,15 @@ type Session struct {
 	*deviceConnection
 	startTime time.Time
 	progress  replicate.Progress
+	// relayedRefusalCount and relayedPendingCount are those of the latest notice.
+	relayedRefusalCount, relayedPendingCount int
+	// times advance with each message, also without a new progress.
+	times confirmedTimes
+}
+
+type confirmedTimes interface {
+	GetContactTime() time.Time
+	GetCompleteTime() time.Time
 }
 
 func truncateText(text string) string {
@@ -147,14 +178,15 @@ func (r *Registry) Connect(database *store.Database, name, role, version string)
 	defer r.mutex.Unlock()
 	c := r.entries[key]
 	if c == nil {
-		c = &deviceConnection{registry: r, key: key, device: device, confirmedCaughtUp: device.LastCaughtUp}
+		c = &deviceConnection{registry: r, key: key, device: device}
 		r.entries[key] = c
 	}
-	c.sessionCount++
+	session := &Session{deviceConnection: c, startTime: time.Now(), times: replicate.Progress{}}
+	c.sessions = append(c.sessions, session)
 	c.device.Role = cmp.Or(role, c.device.Role)
 	c.device.Version = version
 	c.markDirtyLocked()
-	return &Session{deviceConnection: c, startTime: time.Now()}
+	return session
 }
 
 func (c *deviceConnection) markDirtyLocked() {
@@ -162,16 +194,23 @@ func (c *deviceConnection) markDirtyLocked() {
 	c.registry.requestFlush()
 }
 
-// getDeviceLocked brings the times of a connected device up to now.
+func (c *deviceConnection) isCaughtUpLocked() bool {
+	return slices.ContainsFunc(c.sessions, func(s *Session) bool { return s.progress.CaughtUp })
+}
+
+// getDeviceLocked advances the times of a connected device to those that its messages confirm.
 func (c *deviceConnection) getDeviceLocked() Device {
-	c.device.Connected = c.sessionCount > 0
-	if c.device.Connected {
-		c.device.LastContact = time.Now()
-		if c.caughtUpCount > 0 {
-			c.device.LastCaughtUp, c.device.DeferredCount = c.device.LastContact, 0
+	d := &c.device
+	d.Connected = len(c.sessions) > 0
+	for _, s := range c.sessions {
+		now := time.Now() // It limits the times after the clock was set back.
+		d.LastContact = selectLatest(now, d.LastContact, s.startTime, s.times.GetContactTime())
+		d.LastCaughtUp = selectLatest(now, d.LastCaughtUp, s.times.GetCompleteTime())
+		if s.progress.CaughtUp {
+			d.LastCaughtUp, d.DeferredCount = selectLatest(now, d.LastCaughtUp, s.startTime), 0
 		}
 	}
-	return c.device
+	return *d
 }
 
 func (c *deviceConnection) update(change func(*Device)) {
@@ -182,28 +221,18 @@ func (c *deviceConnection) update(change func(*Device)) {
 
 // CountSessions returns the number of open sessions of the device.
 func (c *deviceConnection) CountSessions() (count int) {
-	c.update(func(*Device) { count = c.sessionCount })
+	c.update(func(*Device) { count = len(c.sessions) })
 	return count
 }
 
-func selectLatest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
-
-// replaceProgressLocked first confirms the times of the previous progress, which advance with each message.
-func (s *Session) replaceProgressLocked(progress replicate.Progress) {
-	s.getDeviceLocked()
-	if now := time.Now(); s.confirmedContact.After(now) || s.confirmedCaughtUp.After(now) { // The clock was set back.
-		s.confirmedContact, s.confirmedCaughtUp = time.Time{}, time.Time{}
+// selectLatest returns the latest of times that is not after limit.
+func selectLatest(limit time.Time, times ...time.Time) (latest time.Time) {
+	for _, candidate := range times {
+		if candidate.After(latest) && !candidate.After(limit) {
+			latest = candidate
+		}
 	}
-	s.confirmedContact = selectLatest(s.confirmedContact, s.startTime, s.progress.GetContactTime())
-	s.confirmedCaughtUp = selectLatest(s.confirmedCaughtUp, s.progress.GetCompleteTime())
-	if s.progress.CaughtUp {
-		s.confirmedCaughtUp = selectLatest(s.confirmedCaughtUp, s.startTime)
-		s.caughtUpCount--
-	}
-	s.progress = progress
-	if progress.CaughtUp {
-		s.caughtUpCount++
-	}
+	return latest
 }
 
 // RecordAcknowledgement records how far the device has stored the feed, unless sequence is 0.
@@ -214,35 +243,77 @@ func (s *Session) RecordAcknowledgement(sequence uint64) {
 // RecordProgress records whether the session is caught up, and its refusals.
 func (s *Session) RecordProgress(progress replicate.Progress) {
 	s.update(func(device *Device) {
-		s.replaceProgressLocked(progress)
-		if completeTime := progress.GetCompleteTime(); completeTime.After(device.LastCaughtUp) {
-			device.LastCaughtUp = completeTime
-		}
+		s.getDeviceLocked()
+		s.progress, s.times = progress, &s.progress
+		s.getDeviceLocked()
 		_, pullCount := progress.Pull.ListRefusals()
 		_, pushCount := progress.Push.ListRefusals()
 		device.DeferredCount = pullCount + pushCount
+		s.countPendingEditsLocked()
 	})
+}
+
+// SetCredentialName names the credential of a device that is recorded under another name.
+func (s *Session) SetCredentialName(name string) {
+	s.update(func(device *Device) { device.CredentialName = name })
+}
+
+// RecordNotice records the device's documents that this server's own upstream has not accepted.
+func (s *Session) RecordNotice(notice *protocol.Notice) {
+	s.update(func(*Device) {
+		s.relayedRefusalCount, s.relayedPendingCount = countRefusals(notice.Refused)+int(notice.UnlistedRefusalCount), len(notice.Refused)+int(notice.UnlistedRefusalCount+notice.UnlistedPendingCount)
+		s.countPendingEditsLocked()
+	})
+}
+
+func countRefusals[D protocol.Deferral | replicate.Deferral](entries []D) (refusalCount int) {
+	for _, entry := range entries {
+		if deferral := replicate.Deferral(entry); !deferral.IsPending() && !deferral.IsUndecided() {
+			refusalCount++
+		}
+	}
+	return refusalCount
+}
+
+// countPendingEditsLocked keeps the earlier counts until the device has offered its changes.
+func (s *Session) countPendingEditsLocked() {
+	if upload := &s.progress.Pull; upload.Settled || upload.Total > 0 {
+		listed, deferredCount := upload.ListRefusals()
+		s.device.RefusedCount = countRefusals(listed) + deferredCount - len(listed) + s.relayedRefusalCount
+		s.device.PendingEdits = int(max(0, upload.Total-upload.Done)) + deferredCount + s.relayedPendingCount
+	}
 }
 
 // Disconnect ends the session.
 func (s *Session) Disconnect() {
 	s.update(func(device *Device) {
-		s.replaceProgressLocked(replicate.Progress{})
-		if s.sessionCount--; s.sessionCount == 0 {
-			device.LastContact, device.LastCaughtUp = s.confirmedContact, s.confirmedCaughtUp
+		// A pending upload ends with its session, and may reach this node through another server.
+		listed, _ := s.progress.Pull.ListRefusals()
+		for _, entry := range listed {
+			if entry.IsPending() && len(s.sessions) == 1 {
+				device.DeferredCount = max(0, device.DeferredCount-1)
+			}
 		}
+		s.getDeviceLocked()
+		s.sessions = slices.DeleteFunc(s.sessions, func(other *Session) bool { return other == s })
 		s.markDirtyLocked()
 	})
 }
 
 // collectHeartbeatsLocked returns the changes of the heartbeats, and marks the records that must accompany them.
 func (r *Registry) collectHeartbeatsLocked() map[*store.Database][]store.MetadataEntry {
-	connected := make(map[*store.Database]bool)
+	connected := make(map[*store.Database]time.Time)
 	for key, c := range r.entries {
-		if c.sessionCount > 0 {
-			connected[key.database] = true
+		if device := c.getDeviceLocked(); device.Connected {
+			confirmed := device.LastContact
+			if c.isCaughtUpLocked() {
+				confirmed = device.LastCaughtUp
+			}
+			if earliest, isFound := connected[key.database]; !isFound || confirmed.Before(earliest) {
+				connected[key.database] = confirmed
+			}
 		}
-		if c.isStoredAsCaughtUp != (c.caughtUpCount > 0) {
+		if c.isStoredAsCaughtUp != c.isCaughtUpLocked() || c.reportedPendingEdits != c.device.PendingEdits {
 			r.dirty[key] = c
 		}
 	}
@@ -250,11 +321,35 @@ func (r *Registry) collectHeartbeatsLocked() map[*store.Database][]store.Metadat
 	for database := range r.heartbeats {
 		entries[database] = []store.MetadataEntry{{Key: formatHeartbeatKey(database.CurrentEpoch().ID)}}
 	}
-	for database := range connected {
-		entries[database] = []store.MetadataEntry{store.EncodeMetadata(formatHeartbeatKey(database.CurrentEpoch().ID), time.Now())}
+	for database, earliest := range connected {
+		entries[database] = []store.MetadataEntry{store.EncodeMetadata(formatHeartbeatKey(database.CurrentEpoch().ID), earliest)}
 	}
 	r.heartbeats = connected
 	return entries
+}
+
+// collectReportsLocked returns a report for each of changed, and for each other device whose report is due.
+func (r *Registry) collectReportsLocked(changed []*deviceConnection) (reports []Report) {
+	now := time.Now()
+	for _, c := range changed {
+		c.reportedAt = time.Time{}
+	}
+	for _, c := range r.entries {
+		if now.Sub(c.reportedAt) >= ReportInterval {
+			c.reportedAt, c.reportedPendingEdits = now, c.device.PendingEdits
+			reports = append(reports, c.buildReportLocked(now))
+		}
+	}
+	// The order of a map must not reach the network, or a simulation would not be reproducible.
+	slices.SortFunc(reports, func(a, b Report) int {
+		return cmp.Or(strings.Compare(a.Name, b.Name), strings.Compare(a.Database, b.Database))
+	})
+	return reports
+}
+
+func (c *deviceConnection) buildReportLocked(now time.Time) Report {
+	device := c.getDeviceLocked()
+	return newReport(c.key.database, device, c.isCaughtUpLocked() && now.Sub(device.LastContact) <= maxIdleSilence, now)
 }
 
 // StartHeartbeatTimer follows a Flush. Its result delivers when the next is due, and is nil if no device was connected.
@@ -275,13 +370,17 @@ func (r *Registry) Flush() {
 	clear(r.dirty)
 	devices := make([]storedDevice, len(flushed))
 	for i, c := range flushed {
-		c.isStoredAsCaughtUp = c.caughtUpCount > 0
+		c.isStoredAsCaughtUp = c.isCaughtUpLocked()
 		devices[i] = storedDevice{Device: c.getDeviceLocked(), IsCaughtUp: c.isStoredAsCaughtUp}
-		if c.sessionCount > 0 {
+		if len(c.sessions) > 0 {
 			devices[i].ConnectedEpoch = c.key.database.CurrentEpoch().ID
 		}
 	}
+	reports := r.collectReportsLocked(flushed)
 	r.mutex.Unlock()
+	if r.OnReports != nil {
+		r.OnReports(reports)
+	}
 
 	for i, c := range flushed {
 		devices[i].Connected = false
@@ -301,34 +400,55 @@ func (r *Registry) Flush() {
 	for _, c := range flushed {
 		if isUnstored[c.key.database] {
 			r.dirty[c.key] = c // A later heartbeat must not apply to the earlier record.
-		} else if c.sessionCount == 0 && r.dirty[c.key] == nil {
+		} else if len(c.sessions) == 0 && r.dirty[c.key] == nil {
 			delete(r.entries, c.key)
 		}
 	}
 }
 
-// List returns every node that has synced database with this one, least recently seen first.
-func (r *Registry) List(database *store.Database) ([]Device, error) {
-	byName := make(map[string]Device)
+// ListReports returns the devices of database that are connected or not yet stored and, with includesStored, all others.
+func (r *Registry) ListReports(database *store.Database, includesStored bool) (reports []Report, err error) {
+	err = r.visitDevices(database, includesStored, func(_ string, report Report) { reports = append(reports, report) })
+	return reports, err
+}
+
+// visitDevices passes the name under which each device is recorded. It holds mutex during some calls of visit.
+func (r *Registry) visitDevices(database *store.Database, includesStored bool, visit func(name string, report Report)) error {
+	now, isVisited := time.Now(), make(map[string]bool)
 	r.mutex.Lock()
 	for key, c := range r.entries {
 		if key.database == database {
-			byName[key.name] = c.getDeviceLocked()
+			isVisited[key.name] = true
+			visit(key.name, c.buildReportLocked(now))
 		}
 	}
 	r.mutex.Unlock()
-	err := database.ScanMetadata(devicePrefix, func(key string, value []byte) error {
-		var device storedDevice
-		if _, found := byName[strings.TrimPrefix(key, devicePrefix)]; !found && json.Unmarshal(value, &device) == nil {
-			byName[device.Name] = device.applyHeartbeat(database)
+	if !includesStored {
+		return nil
+	}
+	return database.ScanMetadata(devicePrefix, func(key string, value []byte) error {
+		var stored storedDevice
+		if !isVisited[strings.TrimPrefix(key, devicePrefix)] && json.Unmarshal(value, &stored) == nil {
+			device := stored.applyHeartbeat(database)
+			// The restart has ended the connection, so this report must replace one that the earlier process sent.
+			reportedAt := device.LastContact
+			if stored.ConnectedEpoch != 0 {
+				reportedAt = now
+			}
+			visit(device.Name, newReport(database, device, false, reportedAt))
 		}
 		return nil
 	})
-	devices := slices.SortedFunc(maps.Values(byName), func(a, b Device) int {
+}
+
+// List returns every node that has synced database with this one, least recently seen first.
+func (r *Registry) List(database *store.Database) (devices []Device, err error) {
+	err = r.visitDevices(database, true, func(name string, report Report) {
+		report.Name = name
+		devices = append(devices, report.getDevice(time.Now()))
+	})
+	slices.SortFunc(devices, func(a, b Device) int {
 		return cmp.Or(a.LastContact.Compare(b.LastContact), strings.Compare(a.Name, b.Name))
 	})
-	for i, device := range devices {
-		devices[i].LagSeconds = int64(max(0, time.Since(cmp.Or(device.LastCaughtUp, device.FirstContact)).Seconds()))
-	}
 	return devices, err
 }

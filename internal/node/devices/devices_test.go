@@ -9,9 +9,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/portmere/coppice/internal/notify"
+	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -42,6 +42,23 @@ func startRegistry(t *testing.T) *Registry {
 	return r
 }
 
+// activeDevice sends messages without pause.
+type activeDevice struct{ isCaughtUp bool }
+
+func (activeDevice) GetContactTime() time.Time { return time.Now() }
+
+func (d activeDevice) GetCompleteTime() (completeTime time.Time) {
+	if d.isCaughtUp {
+		completeTime = time.Now()
+	}
+	return completeTime
+}
+
+func (s *Session) recordContinuousContact(isCaughtUp bool) {
+	s.RecordProgress(replicate.Progress{CaughtUp: isCaughtUp})
+	s.update(func(*Device) { s.times = activeDevice{isCaughtUp} })
+}
+
 func TestTimesOfAConnectedDeviceSurviveACrash(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const tolerance = 15 * time.Second
@@ -50,10 +67,10 @@ func TestTimesOfAConnectedDeviceSurviveACrash(t *testing.T) {
 		current, behind := r.Connect(database, "current", "tablet", ""), r.Connect(database, "behind", "tablet", "")
 		r.Connect(database, "gone", "tablet", "").Disconnect()
 		time.Sleep(time.Second)
-		current.RecordProgress(replicate.Progress{CaughtUp: true})
-		behind.RecordProgress(replicate.Progress{CaughtUp: true})
+		current.recordContinuousContact(true)
+		behind.recordContinuousContact(true)
 		time.Sleep(10 * time.Minute)
-		behind.RecordProgress(replicate.Progress{})
+		behind.recordContinuousContact(false)
 		behindTime := time.Now()
 		time.Sleep(40 * time.Minute)
 		image, crashTime := fs.CrashClone(vfs.CrashCloneCfg{}), time.Now()
@@ -79,15 +96,29 @@ func TestTimesOfAConnectedDeviceSurviveACrash(t *testing.T) {
 }
 
 func TestLastContactOfASilentDeviceDoesNotAdvance(t *testing.T) {
-	knownbug.ExpectFailure(t, 302, "LastContact")
 	synctest.Test(t, func(t *testing.T) {
 		database, r, startTime := openDatabase(t, vfs.NewMem()), startRegistry(t), time.Now()
-		defer r.Connect(database, "silent", "tablet", "").Disconnect()
+		session := r.Connect(database, "silent", "tablet", "")
+		defer session.Disconnect()
+		session.RecordProgress(replicate.Progress{CaughtUp: true})
 		time.Sleep(40 * time.Second)
 		listed, err := r.List(database)
 		require.NoError(t, err)
-		if offset := listed[0].LastContact.Sub(startTime); offset != 0 {
-			t.Errorf("LastContact is %v after the last message, expected 0", offset)
+		if offset := listed[0].LastContact.Sub(startTime); offset != 0 || listed[0].LagSeconds != 40 {
+			t.Errorf("LastContact is %v after the last message and LagSeconds is %d, expected 0 and 40", offset, listed[0].LagSeconds)
+		}
+	})
+}
+
+func TestDisconnectedDeviceCountsRefusalsButNoPendingUploads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		database, r := openDatabase(t, vfs.NewMem()), startRegistry(t)
+		session := r.Connect(database, "tablet", "tablet", "")
+		deferred := []replicate.Deferral{{ID: "photo", Code: protocol.ReasonAttachmentsPaused}, {ID: "foreign", Reason: "forbidden"}}
+		session.RecordProgress(replicate.Progress{Pull: replicate.Direction{Settled: true, Deferred: deferred, DeferredCount: 2}})
+		session.Disconnect()
+		if listed, err := r.List(database); err != nil || listed[0].DeferredCount != 1 {
+			t.Errorf("List() = %+v, %v, expected DeferredCount 1", listed, err)
 		}
 	})
 }

@@ -19,14 +19,20 @@ type StoreCompletion struct{}
 // StoreBlock stores Config.BlockReason.
 type StoreBlock struct{ Reason string }
 
+// StoreOldDisk stores Config.IsDiskOld.
+type StoreOldDisk struct{ IsOld bool }
+
 // Timer names a timeout of the machine.
 type Timer string
 
 // The timers.
 const (
-	TimerDelivery Timer = "delivery"
-	TimerRetry    Timer = "retry"
-	TimerDepots   Timer = "depots"
+	TimerDelivery   Timer = "delivery"
+	TimerRetry      Timer = "retry"
+	TimerDepots     Timer = "depots"
+	TimerReconnects Timer = "reconnects"
+	// TimerSilence limits how long a peer that sends nothing keeps a hub from admitting its depots.
+	TimerSilence Timer = "silence"
 )
 
 // StartTimer asks for TimerExpired after Duration.
@@ -41,7 +47,7 @@ type Pull struct {
 	Delay  time.Duration
 }
 
-// AwaitDepots asks for DepotsReported as soon as that is true.
+// AwaitDepots asks for DepotReported and DepotsReported as soon as each is true.
 type AwaitDepots struct{}
 
 // EndClientSessions ends the sessions and feeds of every credential, which may have been revoked.
@@ -54,6 +60,7 @@ func (StoreRecovery) isAction()     {}
 func (RecordRollback) isAction()    {}
 func (StoreCompletion) isAction()   {}
 func (StoreBlock) isAction()        {}
+func (StoreOldDisk) isAction()      {}
 func (StartTimer) isAction()        {}
 func (Pull) isAction()              {}
 func (AwaitDepots) isAction()       {}

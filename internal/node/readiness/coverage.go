@@ -11,10 +11,23 @@ type Coverage struct {
 	Awaited []string
 }
 
+// lostCredentialsName, in Coverage.Closed, tells that one of those hubs has lost credentials, which only depots may
+// hold now. It is no valid name of a node, and hubs of release 0.4.0 pass it on.
+const lostCredentialsName = "*lost"
+
+// needsDepots also holds for a hub with an empty disk, which would otherwise vouch for the peer that it has copied.
+func (m *Machine) needsDepots() bool {
+	isIntact := !m.hasLostData && !m.isEmpty && !m.isCopy && m.hasCaughtUp
+	return m.config.Role == RoleHub && !isIntact && !m.hasCompleteSource() && slices.Contains(m.computeCoverage().Closed, lostCredentialsName)
+}
+
 func (m *Machine) computeCoverage() Coverage {
 	var closed, awaited []string
 	if m.hasPulledEverySource() {
 		closed = append(closed, m.config.Name)
+	}
+	if m.hasLostData && m.config.HoldsCredentials {
+		closed = append(closed, lostCredentialsName)
 	}
 	for _, s := range m.sources {
 		for name, coverage := range s.coverages {
@@ -22,6 +35,7 @@ func (m *Machine) computeCoverage() Coverage {
 			awaited = append(append(awaited, name), coverage.Awaited...)
 		}
 	}
+	closed, awaited = slices.DeleteFunc(closed, isWitnessEntry), slices.DeleteFunc(awaited, isWitnessEntry)
 	awaited = slices.DeleteFunc(awaited, func(name string) bool { return slices.Contains(closed, name) })
 	slices.Sort(closed)
 	slices.Sort(awaited)
@@ -40,8 +54,8 @@ func (m *Machine) hasPulledEverySource() bool {
 
 func (m *Machine) announceCoverage() *Coverage {
 	switch {
-	case m.phase != phaseServing || m.isCopy:
-		return new(m.computeCoverage())
+	case m.phase != phaseServing || m.isCopy || m.witnesses.isActive:
+		return new(m.addSharedWait(m.computeCoverage()))
 	case m.isEmpty || m.blockReason != "":
 		// The hub waits for nobody, but cannot vouch for any other hub's data.
 		return &Coverage{Closed: []string{m.config.Name}}

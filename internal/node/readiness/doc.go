@@ -11,6 +11,8 @@
 //     may hold revocations that every hub has lost.
 //   - Serving.
 //
+// In any phase, a hub that has had a peer or a depot also refuses documents from its start until a witness has delivered.
+//
 // In any phase, the credentials are also blocked from when a source can be reached but its
 // revocations cannot be applied, until a source delivers them.
 //

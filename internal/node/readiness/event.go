@@ -16,7 +16,9 @@ type Answered struct {
 // from a session whose failure the machine does not hear of: an incoming or an additional one.
 type Evidence struct {
 	// IsRolledBack tells that the other node has seen a later state of this database.
-	IsRolledBack                      bool
+	IsRolledBack bool
+	// LacksLinkKey tells that the credentials lack the key that has signed the token of their own link.
+	LacksLinkKey                      bool
 	DocumentCount, LocalDocumentCount uint64
 }
 
@@ -52,8 +54,6 @@ const (
 	CauseUnavailable Cause = "unavailable"
 	// CauseDenied is a server that rejects this node's credential.
 	CauseDenied Cause = "denied"
-	// CauseRevoked is CauseDenied by a trusted peer, which holds a revocation of that credential or its key.
-	CauseRevoked Cause = "revoked"
 	// CauseSelf is a peer that is this node.
 	CauseSelf Cause = "self"
 	// CauseUnapplied is a failure of this node to store what the server offered.
@@ -87,6 +87,9 @@ type DiskRolledBack struct{}
 
 // TimerExpired follows each StartTimer.
 type TimerExpired struct{ Timer Timer }
+
+// DepotReported reports that a depot has returned the revocations that it holds, and that another has not.
+type DepotReported struct{}
 
 // DepotsReported reports that every depot has returned the revocations that it holds.
 type DepotsReported struct{}

@@ -1,7 +1,6 @@
 package readiness
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/portmere/coppice/internal/backoff"
@@ -20,8 +19,8 @@ const (
 	// depotTimeout is more than twice the longest delay between a depot's attempts to connect.
 	depotTimeout = 10 * time.Second
 
-	// newHubRecordCount is the number of signing keys that a hub publishes at its first start.
-	newHubRecordCount = 2
+	// newHubRecordCount counts what the second hub publishes at its first start: two signing keys and two pins.
+	newHubRecordCount = 4
 
 	minPullDelay = 20 * time.Millisecond
 	maxPullDelay = 2 * time.Second
@@ -53,7 +52,7 @@ type Config struct {
 	IsNew bool
 	// IsEmpty tells that it was new when its link first started, and has not caught up since.
 	IsEmpty bool
-	// HasEmptyDisk tells that IsEmpty also holds for the credentials, on a hub with peers.
+	// HasEmptyDisk tells that IsEmpty also holds for the credentials, on a hub with peers. On a gateway it equals IsEmpty.
 	HasEmptyDisk bool
 	// IsEstablished tells that the node had caught up on the credentials before, so that it is not the first hub of a new fleet.
 	IsEstablished bool
@@ -61,8 +60,23 @@ type Config struct {
 	IsCopy       bool
 	IsRecovering bool
 	HasCaughtUp  bool
+	// WasServing tells that the link replaces one that refused nothing, and differs only in its servers.
+	WasServing bool
 	// BlockReason, if not empty, tells why the revocations of a reachable source were not applied.
 	BlockReason string
+
+	// NeedsWitness tells that the database is that of a hub which has had a peer or a depot, and has heard from none since its node started.
+	NeedsWitness bool
+	// Witnesses names those depots.
+	Witnesses []string
+	// MayHaveUnlistedDepot tells that Witnesses is empty although the fleet has the credential of a depot.
+	MayHaveUnlistedDepot bool
+	// SkipsSilentPeers tells that a database of the node awaits a witness, which may be a depot.
+	SkipsSilentPeers bool
+	// HasLostData is IsRecovering, except in a first catch-up and after a repair that has lost no document.
+	HasLostData bool
+	// IsDiskOld tells that a restore, a repair or a depot has shown such a database to lack changes.
+	IsDiskOld bool
 }
 
 type phase int
@@ -82,10 +96,12 @@ type Machine struct {
 	phase                        phase
 	isEmpty, isCopy, hasCaughtUp bool
 	// hasLostData is false in a recovery that is only a first catch-up.
-	hasLostData   bool
-	blockReason   string
-	isOverridden  bool
-	expiredTimers map[Timer]bool
+	hasLostData    bool
+	hasDepotReport bool
+	blockReason    string
+	isOverridden   bool
+	expiredTimers  map[Timer]bool
+	witnesses      witnessWait
 
 	// actions collects the result of the running Step.
 	actions []Action
@@ -96,6 +112,7 @@ func New(config Config) *Machine {
 	m := &Machine{
 		config: config, isEmpty: config.IsEmpty || config.IsNew, isCopy: config.IsCopy, hasCaughtUp: config.HasCaughtUp,
 		hasLostData: config.IsRecovering, blockReason: config.BlockReason, expiredTimers: map[Timer]bool{},
+		witnesses: witnessWait{isActive: config.NeedsWitness, isDiskOld: config.IsDiskOld},
 	}
 	for _, serverCount := range config.ServerCounts {
 		m.sources = append(m.sources, &source{serverCount: serverCount, coverages: map[string]Coverage{}})
@@ -103,7 +120,7 @@ func New(config Config) *Machine {
 	switch {
 	case config.IsRecovering:
 		m.phase = phaseRecovering
-	case !config.IsManual && (m.isEmpty || config.Role != RoleTablet):
+	case !config.IsManual && !config.WasServing && (m.isEmpty || config.Role != RoleTablet):
 		m.phase = phaseChecking
 	}
 	return m
@@ -114,7 +131,9 @@ func (m *Machine) Step(event Event) []Action {
 	m.actions = nil
 	admittedClients := m.chooseAdmission().AdmitsClients()
 	event.apply(m)
+	m.skipSilentPeers()
 	m.advancePhase()
+	m.advanceWitnessWait()
 	m.requestPulls()
 	switch admitsClients := m.chooseAdmission().AdmitsClients(); {
 	case admittedClients && !admitsClients:
@@ -133,10 +152,9 @@ func (m *Machine) advancePhase() {
 		if m.phase == phaseChecking && !m.continuesCheck() {
 			m.phase = phaseServing
 		}
-	case m.hasLostData && m.config.HoldsCredentials && m.config.Role == RoleHub && !m.hasCompleteSource():
+	case m.needsDepots() && (m.phase != phaseServing || m.isEmpty):
 		if m.phase != phaseAwaitingDepots {
-			m.phase = phaseAwaitingDepots
-			m.addAction(StartTimer{TimerDepots, depotTimeout})
+			m.phase, m.hasDepotReport = phaseAwaitingDepots, false
 			m.addAction(AwaitDepots{})
 		}
 	default:
@@ -153,8 +171,13 @@ func (m *Machine) continuesCheck() bool {
 	return m.hasContact(contactUnknown) || m.hasContact(contactEstablished) && awaitsDelivery || m.isEmpty && hasIncompleteServer
 }
 
+// AwaitsCompletion reports whether the next catch-up ends with StoreCompletion.
+func (m *Machine) AwaitsCompletion() bool {
+	return m.isEmpty || m.isCopy || m.phase == phaseRecovering || m.phase == phaseAwaitingDepots
+}
+
 func (m *Machine) complete() {
-	if m.isEmpty || m.isCopy || m.phase == phaseRecovering || m.phase == phaseAwaitingDepots {
+	if m.AwaitsCompletion() {
 		m.addAction(StoreCompletion{})
 	}
 	m.phase, m.hasCaughtUp = phaseServing, true
@@ -165,9 +188,12 @@ func (m *Machine) complete() {
 // session does not tell when its server becomes so.
 func (m *Machine) requestPulls() {
 	for index, s := range m.sources {
-		if (m.phase != phaseServing || m.isEmpty || m.isCopy || !m.hasCaughtUp) && s.contact == contactDelivered && !s.isComplete && !s.isPulling && !m.config.IsManual {
+		if (m.phase != phaseServing || m.isEmpty || m.isCopy || !m.hasCaughtUp || m.witnesses.isActive) && s.contact == contactDelivered && !s.isComplete && !s.isPulling && !m.config.IsManual {
 			// The first pull has no delay.
 			delays := backoff.Backoff{Min: minPullDelay, Max: minPullDelay + maxPullDelay}
+			if m.witnesses.isActive && m.witnesses.isWindowOpen {
+				delays.Max = minPullDelay + maxWindowPullDelay
+			}
 			m.addAction(Pull{index, delays.ComputeDelay(s.pullCount) - minPullDelay})
 			s.isPulling = true
 			s.pullCount++
@@ -199,6 +225,9 @@ func (m *Machine) setBlock(reason string) {
 }
 
 func (Started) apply(m *Machine) {
+	if m.config.HasLostData && len(m.sources) > 0 {
+		m.markDiskOld()
+	}
 	// A hub that lost its disk looks like a new one, so only a peer can tell that a document is absent.
 	if m.phase == phaseChecking && m.config.HasEmptyDisk {
 		m.beginRecovery(StoreRecovery{})
@@ -206,6 +235,9 @@ func (Started) apply(m *Machine) {
 	if m.phase == phaseChecking && len(m.sources) > 0 {
 		m.addAction(StartTimer{TimerDelivery, deliveryTimeout})
 		m.addAction(StartTimer{TimerRetry, retryTimeout})
+		if m.config.SkipsSilentPeers {
+			m.addAction(StartTimer{TimerSilence, silenceTimeout})
+		}
 	}
 }
 
@@ -217,6 +249,8 @@ func (m *Machine) needsFirstCatchUp(e Evidence) bool {
 	}
 	// The first hub of a new fleet keeps serving when the second returns its own documents to it.
 	switch isServingHub := m.config.Role == RoleHub && m.phase == phaseServing && !m.config.IsEstablished; {
+	// Another hub has issued the token, so this is not the first, however many records it has written since its start.
+	case m.isEmpty && e.LacksLinkKey:
 	case isServingHub && m.config.HoldsCredentials:
 		return e.DocumentCount > e.LocalDocumentCount+newHubRecordCount
 	case isServingHub || !m.isEmpty:
@@ -230,7 +264,11 @@ func (e Evidence) apply(m *Machine) {
 	case e.IsRolledBack:
 		m.hasLostData = true
 		m.beginRecovery(RecordRollback{})
+		RollbackReported{}.apply(m)
 	case m.phase != phaseAwaitingDepots && m.needsFirstCatchUp(e):
+		if m.config.HasEmptyDisk && m.phase == phaseRecovering {
+			m.markDiskOld()
+		}
 		m.beginRecovery(StoreRecovery{})
 	}
 }
@@ -240,6 +278,9 @@ func (e Answered) apply(m *Machine) {
 	s := m.sources[e.Source]
 	s.contact, s.hasAnswered, s.isFollowing, s.failureReason = contactEstablished, true, false, ""
 	s.round.sawSession, s.previousRound = true, round{}
+	if e.DocumentCount > 0 {
+		m.recordWitnessAnswer()
+	}
 }
 
 func (e Delivered) apply(m *Machine) {
@@ -249,14 +290,14 @@ func (e Delivered) apply(m *Machine) {
 	m.isOverridden = m.isOverridden && e.Unapplied != "" && e.Unapplied == s.unapplied
 	s.unapplied = e.Unapplied
 	switch {
-	case e.IsShared && m.phase == phaseRecovering:
+	case e.IsShared && (m.phase == phaseRecovering || m.witnesses.isActive && (s.isIncomplete() || m.witnesses.hasHubUpload)):
 	// A new tablet must work although its server lacks a document, which is probably another crew's.
 	case e.Coverage == nil || m.config.Role == RoleTablet && m.isEmpty && !m.isCopy:
 		s.isComplete, s.isHub = true, e.IsHub
 	default:
 		s.coverages[e.Server] = *e.Coverage
 	}
-	m.setBlock(cmp.Or(e.Unapplied, m.describeRevocations()))
+	m.setBlock(e.Unapplied)
 }
 
 func (e Failed) apply(m *Machine) {
@@ -272,17 +313,7 @@ func (e Failed) apply(m *Machine) {
 	case CauseUnavailable:
 		s.round.sawUnready, s.round.sawUnavailable = true, true
 	case CauseDenied:
-		wasRevoked := s.revocationReason != ""
-		s.round.denialReason, s.revocationReason = e.Reason, ""
-		if wasRevoked && m.hasSource(func(other *source) bool { return other.isFollowing && other.unapplied == "" }) {
-			m.setBlock(m.describeRevocations())
-		}
-	case CauseRevoked:
-		s.round.denialReason, s.revocationReason = e.Reason, e.Reason
-		// The peer may refuse the delivering source too.
-		if m.isFollowing() {
-			m.setBlock(m.describeRevocations())
-		}
+		s.round.denialReason = e.Reason
 	case CauseSelf:
 		s.isSelf = true
 	case CauseUnapplied:
@@ -294,10 +325,16 @@ func (e RoundEnded) apply(m *Machine) {
 	s := m.sources[e.Source]
 	ended := s.round
 	s.round, s.previousRound = round{}, ended
+	// A denial that was ignored while this source delivered counts now, because its own retry can be minutes away.
+	for _, other := range m.sources {
+		if m.config.HoldsCredentials && ended.denialReason == "" && m.phase == phaseServing {
+			ended.denialReason = other.previousRound.denialReason
+		}
+	}
 	if ended.denialReason != "" && !e.IsPartial && !m.isFollowing() {
 		// A node may lack the grant on the credentials. If it never received one, none can be revoked.
 		if !m.isEmpty || m.phase == phaseRecovering || m.phase == phaseAwaitingDepots {
-			m.setBlock(cmp.Or(m.describeRevocations(), ended.denialReason))
+			m.setBlock(ended.denialReason)
 		} else if !m.config.HoldsCredentials && !m.hasCaughtUp {
 			m.beginRecovery(StoreRecovery{})
 		}
@@ -345,8 +382,19 @@ func (DiskRolledBack) apply(m *Machine) {
 
 func (e TimerExpired) apply(m *Machine) {
 	m.expiredTimers[e.Timer] = true
-	if e.Timer == TimerDepots {
+	switch e.Timer {
+	case TimerDepots:
 		DepotsReported{}.apply(m)
+	case TimerReconnects:
+		m.witnesses.isWindowOpen = false
+	}
+}
+
+// No timer runs before the first report, because the hub itself may be cut off.
+func (DepotReported) apply(m *Machine) {
+	if m.phase == phaseAwaitingDepots && !m.hasDepotReport {
+		m.hasDepotReport = true
+		m.addAction(StartTimer{TimerDepots, depotTimeout})
 	}
 }
 
@@ -359,6 +407,7 @@ func (DepotsReported) apply(m *Machine) {
 // The override of a block lasts until a source delivers, with other unapplied records or none, or the link restarts.
 func (Overridden) apply(m *Machine) {
 	m.complete()
+	m.endWitnessWait()
 	if m.blockReason != "" {
 		m.setBlock("")
 		m.isOverridden = true

@@ -16,7 +16,8 @@ import (
 var eventTypes = []readiness.Event{
 	readiness.Answered{}, readiness.Evidence{}, readiness.Delivered{}, readiness.Failed{}, readiness.RoundEnded{},
 	readiness.Disconnected{}, readiness.PullEnded{}, readiness.DiskRolledBack{}, readiness.TimerExpired{},
-	readiness.DepotsReported{}, readiness.Overridden{},
+	readiness.DepotReported{}, readiness.DepotsReported{}, readiness.Overridden{}, readiness.WitnessAnswered{}, readiness.WitnessUploaded{}, readiness.RollbackReported{}, readiness.PeerSeen{},
+	readiness.UploadStarted{}, readiness.UploadEnded{},
 }
 
 // TestScenarios runs the files in testdata; -rewrite regenerates their output. The input of the
@@ -106,6 +107,9 @@ func formatVerdict(verdict readiness.Verdict) string {
 	}
 	if verdict.AdmitsHubReaders {
 		text += " hub-readers"
+	}
+	if verdict.AdmitsWitnesses {
+		text += " witnesses"
 	}
 	if verdict.IsFollowing {
 		text += " following"

@@ -2,7 +2,6 @@ package readiness
 
 import (
 	"slices"
-	"strings"
 )
 
 type contact int
@@ -21,8 +20,6 @@ type source struct {
 	contact                  contact
 	hasAnswered, isFollowing bool
 	failureReason            string
-	// revocationReason is that of the latest CauseRevoked, until the source delivers or denies for another cause.
-	revocationReason string
 	// unapplied is that of the latest Delivered.
 	unapplied string
 	// round describes the running pass over the servers, and previousRound the one before it.
@@ -79,15 +76,4 @@ func (m *Machine) hasCompleteSource() bool {
 
 func (m *Machine) isFollowing() bool {
 	return m.hasSource(func(s *source) bool { return s.isFollowing })
-}
-
-// describeRevocations returns "" unless a source holds a revocation that it will not send to this node.
-func (m *Machine) describeRevocations() string {
-	var reasons []string
-	for _, s := range m.sources {
-		if s.revocationReason != "" && !slices.Contains(reasons, s.revocationReason) {
-			reasons = append(reasons, s.revocationReason)
-		}
-	}
-	return strings.Join(reasons, "; ")
 }

@@ -49,6 +49,10 @@ type Verdict struct {
 	// AdmitsHubReaders lets a hub read the credentials although Credentials excludes it, because
 	// the two may be waiting for each other. It may be revoked, so it must write nothing.
 	AdmitsHubReaders bool
+	// AwaitsWitness tells that no other server has vouched for the hub's disk since its start. IsDiskOld is that of Config.
+	AwaitsWitness, IsDiskOld bool
+	// AdmitsWitnesses lets depots sync although Documents is ServeNothing.
+	AdmitsWitnesses bool
 	// IsUp is false while a client does better to wait or to use another server.
 	IsUp bool
 	// IsFollowing tells that a session has delivered everything and is still open.
@@ -66,6 +70,7 @@ var Ready = Verdict{Documents: ServeAll, Credentials: AdmitAll, IsUp: true}
 func (m *Machine) Verdict() Verdict {
 	verdict := Verdict{
 		Documents: m.chooseService(), Credentials: m.chooseAdmission(), IsUp: m.isUp(),
+		AwaitsWitness: m.witnesses.isActive, IsDiskOld: m.witnesses.isDiskOld, AdmitsWitnesses: m.admitsWitnesses(),
 		Reason: m.explainRefusal(),
 	}
 	verdict.IsFollowing = m.blockReason == "" && m.hasSource(func(s *source) bool { return s.isFollowing && s.unapplied == "" })
@@ -79,7 +84,7 @@ func (m *Machine) Verdict() Verdict {
 }
 
 func (m *Machine) lacksDocuments() bool {
-	return m.phase == phaseChecking || m.phase == phaseRecovering
+	return m.phase == phaseChecking || m.phase == phaseRecovering || m.witnesses.isActive
 }
 
 func (m *Machine) chooseService() Service {
@@ -110,7 +115,7 @@ func (m *Machine) chooseAdmission() Admission {
 
 func (m *Machine) isUp() bool {
 	if m.phase == phaseServing {
-		return m.blockReason == ""
+		return m.blockReason == "" && !m.witnesses.isActive
 	}
 	isTrying := m.hasContact(contactEstablished) || m.hasContact(contactUnknown) && !m.config.IsManual
 	return m.config.Role == RoleTablet && !isTrying
@@ -125,7 +130,9 @@ func (m *Machine) explainRefusal() string {
 	case m.phase == phaseChecking:
 		return "is asking its upstream or peers whether it is old or empty" + m.explainWait()
 	case m.phase == phaseAwaitingDepots:
-		return "is old, and is catching up on the revocations that depots hold"
+		return "is old, and is catching up on the revocations that depots hold; 'coppice override-recovery' ends the wait"
+	case m.witnesses.isActive:
+		return m.explainWitnessWait()
 	case m.isCopy:
 		return "was copied, and has not caught up since"
 	case m.chooseAdmission() == AdmitKnown:
@@ -143,7 +150,7 @@ func (m *Machine) explainWait() string {
 	}
 	if awaited := m.computeCoverage().Awaited; m.config.Role == RoleTablet && m.hasSource((*source).isIncomplete) {
 		causes = append(causes, "every server that answers may lack documents")
-	} else if m.hasSource((*source).isIncomplete) {
+	} else if m.hasSource((*source).isIncomplete) && (m.phase != phaseServing || !m.witnesses.isActive) {
 		awaited = slices.DeleteFunc(awaited, func(name string) bool { return name == m.config.Name })
 		causes = append(causes, "no hub that answers is complete, so every hub must answer, including the peers of "+
 			cmp.Or(strings.Join(awaited, ", "), m.config.Name))

@@ -68,7 +68,7 @@ func (l Ledger) MeasureBacklog(handle *store.Handle, channels []string) (Backlog
 		page, err = handle.Scan(store.ScanOptions{Cursors: cursors, Limit: protocol.MaxPageOffers, SyncOnly: true})
 		for _, entry := range page.Entries {
 			switch {
-			case entry.Dropped || l.isFromServer(entry):
+			case entry.Dropped || l.IsFromServer(entry):
 			case isCounted[entry.ID]:
 				isUnanswered[entry.ID] = true
 			default:

@@ -35,7 +35,7 @@ func (l Ledger) GetDocumentStatus(handle *store.Handle, id string) (DocumentStat
 	newest := l.GetNewest()
 	status := DocumentStatus{State: StateUploaded}
 	isAcknowledged := entry.Sequence <= newest.Through && newest.UnmergedCount == len(newest.Unmerged) && newest.Relayed.countUnlisted() == 0
-	if !isAcknowledged && !l.isFromServer(entry) {
+	if !isAcknowledged && !l.IsFromServer(entry) {
 		status.State = StatePending
 	}
 	for _, deferral := range slices.Concat(newest.Unmerged, newest.Relayed.Listed) {
@@ -54,7 +54,8 @@ func (l Ledger) GetDocumentStatus(handle *store.Handle, id string) (DocumentStat
 	return status, nil
 }
 
-func (l Ledger) isFromServer(entry store.Entry) bool {
+// IsFromServer reports whether a server that is not known to have lost data has sent the state of entry.
+func (l Ledger) IsFromServer(entry store.Entry) bool {
 	return entry.Origin != 0 && slices.ContainsFunc(l, func(r Record) bool { return r.Epoch == entry.Origin || slices.Contains(r.EarlierEpochs, entry.Origin) })
 }
 
@@ -65,13 +66,13 @@ func (l Ledger) isRedundantTransfer(handle *store.Handle, deferral replicate.Def
 			return false
 		}
 		entry, err := findLatestEntry(handle, deferral.ID) // After an error, the document stays pending.
-		return err == nil && (Ledger{r}.isFromServer(entry) || entry.Sequence <= r.Through && r.UnmergedCount == 0)
+		return err == nil && (Ledger{r}.IsFromServer(entry) || entry.Sequence <= r.Through && r.UnmergedCount == 0)
 	})
 }
 
 // IsUnanswered tells that entry is a change that no server has seen. A refusal of its document concerns an earlier state.
 func (l Ledger) IsUnanswered(entry store.Entry) bool {
-	return !l.isFromServer(entry) && !slices.ContainsFunc(l, func(r Record) bool { return entry.Sequence <= r.Through })
+	return !l.IsFromServer(entry) && !slices.ContainsFunc(l, func(r Record) bool { return entry.Sequence <= r.Through })
 }
 
 // findLatestEntry returns an entry without an origin if the document changes meanwhile.

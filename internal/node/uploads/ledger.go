@@ -7,7 +7,6 @@ import (
 
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/replicate"
-	"github.com/portmere/coppice/internal/store"
 )
 
 const (
@@ -83,6 +82,12 @@ func (l Ledger) updateRecord(epoch uint64, change func(*Record)) Ledger {
 
 func (l Ledger) findRecord(epoch uint64) int {
 	return slices.IndexFunc(l, func(r Record) bool { return r.Epoch == epoch })
+}
+
+// MayBeUnmerged reports whether the newest acknowledgement may exclude the document id.
+func (l Ledger) MayBeUnmerged(id string) bool {
+	r := l.GetNewest()
+	return r.UnmergedCount > len(r.Unmerged) || slices.ContainsFunc(r.Unmerged, func(deferral replicate.Deferral) bool { return deferral.ID == id })
 }
 
 // Servers describes the link at the time of an event.
@@ -242,8 +247,8 @@ func (l Ledger) AddRelayedRefusals(epoch uint64, refusals Refusals) Ledger {
 func (l Ledger) AddDiscards(deferred []replicate.Deferral) Ledger {
 	var discarded []replicate.Deferral
 	for _, entry := range deferred {
-		if entry.Reason == store.ErrDiscardedUpstream.Error() {
-			discarded = append(discarded, replicate.Deferral{ID: entry.ID, Reason: replicate.ReasonUnverified})
+		if entry.Code == protocol.ReasonDiscardedUpstream {
+			discarded = append(discarded, replicate.NewNoticeEntry(entry.ID, protocol.ReasonUnverified))
 		}
 	}
 	l = slices.Clone(l)

@@ -15,18 +15,24 @@ const (
 	// maxSlotFactor bounds the slots, as a multiple of their initial count.
 	maxSlotFactor  = 4
 	adjustInterval = 2 * time.Millisecond
-	// liveWeight Live units are admitted for each CatchUp unit. They are shorter, and each catch-up causes some for every connected member of its crew.
-	liveWeight = 8
+	// classWeight units of a Class are admitted for each unit of the later classes.
+	classWeight = 8
+	// Live units may be whole batches, so they also yield once they have had more slot time than the later classes.
+	// maxLiveExcess bounds that balance in both directions. A later unit counts for at least minUnitDuration, which bounds their number.
+	maxLiveExcess, minUnitDuration = 100 * time.Millisecond, 100 * time.Microsecond
 )
 
-// A Class has its own queue. While both have waiters they share the slots by liveWeight, so the backlog of one does not delay the other.
+// A Class has its own queue. Those with waiters share the slots by classWeight, so the backlog of one does not delay another.
 type Class int
 
 const (
+	// Live is the work that keeps a connected session up to date. Its units are short, and each catch-up
+	// causes some for every connected member of its crew.
+	Live Class = iota
 	// CatchUp is the work of a session that has not been caught up yet.
-	CatchUp Class = iota
-	// Live is the work that keeps a connected session up to date.
-	Live
+	CatchUp
+	// FirstSync is that work for an empty tablet.
+	FirstSync
 	classCount
 )
 
@@ -43,9 +49,11 @@ type Scheduler struct {
 	mutex                    sync.Mutex
 	slotCount, usedSlotCount int
 	waiters                  [classCount]waiterHeap
-	// liveRunLength counts the Live units since the last CatchUp unit.
-	liveRunLength int
-	isAdjusting   bool
+	// runLengths counts the units of each Class since the last unit of a later one.
+	runLengths [classCount]int
+	// liveExcess is the recent slot time of Live units, less that of the others.
+	liveExcess  time.Duration
+	isAdjusting bool
 }
 
 // New returns a Scheduler that starts with slotCount slots.
@@ -59,7 +67,7 @@ type waiter struct {
 	index    int // in the heap; -1 once admitted
 }
 
-// Acquire blocks until a slot is free and no earlier priority of class waits. Release must follow a nil result.
+// Acquire blocks until a slot is free and no earlier priority of class waits. Release or ReleaseUnit must follow a nil result.
 func (s *Scheduler) Acquire(ctx context.Context, class Class, priority time.Time) error {
 	s.mutex.Lock()
 	if s.usedSlotCount < s.slotCount {
@@ -92,26 +100,49 @@ func (s *Scheduler) Acquire(ctx context.Context, class Class, priority time.Time
 	return context.Cause(ctx)
 }
 
-func (s *Scheduler) Release() {
+// Release frees a slot, and counts no slot time.
+func (s *Scheduler) Release() { s.ReleaseUnit(Live, 0) }
+
+// ReleaseUnit frees a slot that a unit of class has held for duration.
+func (s *Scheduler) ReleaseUnit(class Class, duration time.Duration) {
+	if class != Live {
+		duration = -max(duration, minUnitDuration)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.liveExcess = min(max(s.liveExcess+duration, -maxLiveExcess), maxLiveExcess)
 	s.usedSlotCount--
 	s.admitWaitersLocked()
 }
 
 func (s *Scheduler) admitWaitersLocked() {
 	for ; s.usedSlotCount < s.slotCount && s.countWaitersLocked() > 0; s.usedSlotCount++ {
-		queue := &s.waiters[Live]
-		s.liveRunLength++
-		if len(*queue) == 0 || s.liveRunLength > liveWeight && len(s.waiters[CatchUp]) > 0 {
-			queue, s.liveRunLength = &s.waiters[CatchUp], 0
-		}
+		queue := &s.waiters[s.selectClassLocked()]
 		close((*queue)[0].admitted)
 		heap.Pop(queue)
 	}
 }
 
-func (s *Scheduler) countWaitersLocked() int { return len(s.waiters[CatchUp]) + len(s.waiters[Live]) }
+// selectClassLocked returns the Class of the next unit, and counts that unit. It requires a waiter.
+func (s *Scheduler) selectClassLocked() Class {
+	laterWaiterCount := s.countWaitersLocked()
+	for class := Live; ; class++ {
+		laterWaiterCount -= len(s.waiters[class])
+		hasUsedShare := s.runLengths[class] == classWeight || class == Live && s.liveExcess > 0
+		if len(s.waiters[class]) > 0 && (!hasUsedShare || laterWaiterCount == 0) {
+			s.runLengths[class] = min(s.runLengths[class]+1, classWeight)
+			return class
+		}
+		s.runLengths[class] = 0
+	}
+}
+
+func (s *Scheduler) countWaitersLocked() (count int) {
+	for _, queue := range s.waiters {
+		count += len(queue)
+	}
+	return count
+}
 
 func (s *Scheduler) adjustSlotCount() {
 	step := cmp.Compare(s.countIdleProcessors(), 1)

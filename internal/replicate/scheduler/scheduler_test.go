@@ -83,7 +83,8 @@ func checkSlotCounts(t *testing.T, initialCount, minCount int32) {
 }
 
 func TestBacklogOfOneClassDoesNotDelayTheOther(t *testing.T) {
-	for overloaded, other := range map[Class]Class{CatchUp: Live, Live: CatchUp} {
+	for _, classes := range [][2]Class{{CatchUp, Live}, {Live, CatchUp}, {FirstSync, CatchUp}, {CatchUp, FirstSync}, {FirstSync, Live}, {Live, FirstSync}} {
+		overloaded, other := classes[0], classes[1]
 		bubbletest.Run(t, func(t *testing.T) {
 			const unitDuration, backlogCount = time.Millisecond, 1000
 			s := New(1, nil)
@@ -104,12 +105,56 @@ func TestBacklogOfOneClassDoesNotDelayTheOther(t *testing.T) {
 				startTime := time.Now()
 				runUnit(other, startTime)
 				// The running unit, the backlog's share, and the unit itself.
-				limit := time.Duration(2+map[Class]int{CatchUp: 1, Live: liveWeight}[overloaded]) * unitDuration
+				limit := time.Duration(2+map[bool]int{false: 1, true: classWeight}[overloaded < other]) * unitDuration
 				if latency := time.Since(startTime); latency > limit {
 					t.Errorf("a unit of class %d took %v, expected at most %v", other, latency, limit)
 				}
 			}
 			backlog.Wait()
 		})
+	}
+}
+
+func TestBacklogsOfAllClassesShareTheSlotsByWeight(t *testing.T) {
+	const unitCount = (classWeight + 1) * (classWeight + 1)
+	s := New(1, nil)
+	for class := range s.waiters {
+		s.waiters[class] = waiterHeap{new(waiter)}
+	}
+	var counts [classCount]int
+	for range unitCount {
+		counts[s.selectClassLocked()]++
+	}
+	if expected := [...]int{Live: classWeight * (classWeight + 1), CatchUp: classWeight, FirstSync: 1}; counts != expected {
+		t.Errorf("admitted %v units of each class, expected %v", counts, expected)
+	}
+}
+
+func TestLongLiveUnitsLeaveHalfOfTheSlotTime(t *testing.T) {
+	const shortDuration, longDuration = time.Millisecond, 50 * time.Millisecond
+	for name, test := range map[string]struct {
+		durations [classCount]time.Duration
+		// expectedLiveCount is the number of Live units for each expectedCatchUpCount CatchUp units.
+		expectedLiveCount, expectedCatchUpCount int
+	}{
+		"long Live units":           {[classCount]time.Duration{Live: longDuration, CatchUp: shortDuration}, 1, int(longDuration / shortDuration)},
+		"long CatchUp units":        {[classCount]time.Duration{Live: shortDuration, CatchUp: longDuration}, classWeight, 1},
+		"units that take no time":   {[classCount]time.Duration{}, classWeight, 1},
+		"only Live units take time": {[classCount]time.Duration{Live: time.Hour}, 1, int(maxLiveExcess / minUnitDuration)},
+	} {
+		const roundCount = 10
+		s := New(1, nil)
+		s.slotCount = 0 // The test selects each class itself.
+		s.waiters[Live], s.waiters[CatchUp] = waiterHeap{new(waiter)}, waiterHeap{new(waiter)}
+		var counts [classCount]int
+		for range roundCount * (test.expectedLiveCount + test.expectedCatchUpCount) {
+			class := s.selectClassLocked()
+			counts[class]++
+			s.usedSlotCount++
+			s.ReleaseUnit(class, test.durations[class])
+		}
+		if expected := roundCount * test.expectedLiveCount; counts[Live] != expected {
+			t.Errorf("%s: %d Live and %d CatchUp units, expected %d Live units", name, counts[Live], counts[CatchUp], expected)
+		}
 	}
 }

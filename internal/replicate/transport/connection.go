@@ -13,6 +13,8 @@ type Connection struct {
 	// Upgrade opens the stream of a session, or closes the connection. ctx bounds only the call.
 	Upgrade func(ctx context.Context, earlyData EarlyData) (net.Conn, error)
 	Close   func() error
+	// DeliversHello tells that Upgrade writes all of earlyData to the stream.
+	DeliversHello bool
 }
 
 // ObserveUpgrade returns a copy of c that passes the results of Upgrade to observe, which may replace the error.

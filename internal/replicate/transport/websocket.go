@@ -38,6 +38,9 @@ const productHeader = "Coppice-Product"
 // CredentialHeader, in the response to an upgrade, describes the credential of the server.
 const CredentialHeader = "Coppice-Credential"
 
+// upstreamsHeader, in the response to an upgrade, holds a version and the URLs that the client's groups assign, separated by spaces.
+const upstreamsHeader = "Coppice-Upstreams"
+
 // EarlyData is the start of a client's stream, which a dial tries to deliver. Either part may be nil.
 type EarlyData struct {
 	// Preface precedes Hello. It is optional, and must not reach a server of version 0.2.0 or earlier.
@@ -71,7 +74,7 @@ func DialWebSocket(ctx context.Context, client *http.Client, serverURL, database
 		return nil, err
 	}
 	conn := newSocketConn(socket, transport, cmp.Or(version.ParseProduct(response.Header.Get(productHeader)), version.First))
-	conn.serverCredential = response.Header.Get(CredentialHeader)
+	conn.serverCredential, conn.assignedUpstreams = response.Header.Get(CredentialHeader), response.Header.Get(upstreamsHeader)
 	return conn, nil
 }
 
@@ -145,8 +148,8 @@ type socketConn struct {
 	// message is the unread rest of the current message, or nil.
 	message io.Reader
 	// earlyData is read first.
-	earlyData                     []byte
-	peerVersion, serverCredential string
+	earlyData                                        []byte
+	peerVersion, serverCredential, assignedUpstreams string
 }
 
 func newSocketConn(socket *websocket.Conn, transport net.Conn, peerVersion string) *socketConn {
@@ -168,6 +171,22 @@ func GetServerCredential(conn net.Conn) string {
 		return c.serverCredential
 	}
 	return ""
+}
+
+// SetAssignedUpstreams completes the response to an upgrade. It adds nothing if version is "".
+func SetAssignedUpstreams(header http.Header, version string, serverURLs []string) {
+	if version != "" {
+		header.Set(upstreamsHeader, strings.Join(append([]string{version}, serverURLs...), " "))
+	}
+}
+
+// GetAssignedUpstreams returns the arguments of SetAssignedUpstreams on the server that conn was dialled to.
+func GetAssignedUpstreams(conn net.Conn) (version string, serverURLs []string) {
+	if c, isSocket := conn.(*socketConn); isSocket {
+		version, list, _ := strings.Cut(c.assignedUpstreams, " ")
+		return version, strings.Fields(list)
+	}
+	return "", nil
 }
 
 // Read passes no context that can end, unlike websocket.NetConn: registering one allocates in every call.

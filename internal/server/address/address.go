@@ -95,12 +95,6 @@ func (p *Publisher) Close() {
 func Find(directory string) (string, error) {
 	path := filepath.Join(directory, lockFileName)
 	isRunning, err := isLocked(path)
-	if errors.Is(err, fs.ErrNotExist) { // Servers up to 0.3.0 hold only the lock of their engine.
-		path = filepath.Join(directory, URLFileName)
-		if _, err = os.Stat(path); err == nil {
-			isRunning, err = isEngineLocked(filepath.Join(directory, "documents", "LOCK"))
-		}
-	}
 	var content []byte
 	if isRunning {
 		content, err = os.ReadFile(path)
@@ -112,4 +106,14 @@ func Find(directory string) (string, error) {
 		return url.QueryUnescape(strings.TrimPrefix(names[0], urlNamePrefix))
 	}
 	return strings.TrimSpace(string(content)), err
+}
+
+func isLocked(path string) (bool, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return false, err
+	}
+	defer file.Close()
+	defer unlock(file)
+	return testLock(file)
 }

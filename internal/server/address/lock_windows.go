@@ -21,26 +21,10 @@ func unlock(file *os.File) {
 	_ = windows.UnlockFileEx(windows.Handle(file.Fd()), 0, 1, 0, &windows.Overlapped{Offset: lockOffset})
 }
 
-func isLocked(path string) (bool, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return false, err
-	}
-	defer file.Close()
-	defer unlock(file)
+// testLock takes a shared lock without waiting, and reports whether an exclusive one prevents that.
+func testLock(file *os.File) (isHeld bool, _ error) {
 	if err := lockRange(file, windows.LOCKFILE_FAIL_IMMEDIATELY); !errors.Is(err, windows.ERROR_LOCK_VIOLATION) {
 		return false, err
 	}
 	return true, nil
-}
-
-// isEngineLocked relies on Pebble opening the file without sharing.
-func isEngineLocked(path string) (bool, error) {
-	file, err := os.Open(path)
-	if errors.Is(err, windows.ERROR_SHARING_VIOLATION) {
-		return true, nil
-	} else if err != nil {
-		return false, err
-	}
-	return false, file.Close()
 }

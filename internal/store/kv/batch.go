@@ -23,7 +23,7 @@ func (b Batch) SingleDelete(key []byte) { _ = b.batch.SingleDelete(key, nil) }
 
 // Reserve grows the batch once for a large write. Doubling would copy it, and fault its pages in, twice.
 func (b Batch) Reserve(byteCount int) {
-	const minReservedBytes = 256 << 10
+	const minReservedBytes = 32 << 10
 	if data := b.batch.Repr(); byteCount >= max(minReservedBytes, cap(data)) {
 		_ = b.batch.SetRepr(append(make([]byte, 0, len(data)+byteCount), data...)) // a batch's own encoding is valid
 	}

@@ -64,6 +64,20 @@ func (e *Engine) FlushMemtable(ctx context.Context) error {
 	}
 }
 
+// DropInitialMemtables lets the garbage collector free the small memtables with which Pebble starts, once it uses one of the full size.
+// Without cgo they are on the heap, and the array behind Pebble's queue refers to them until appends have replaced it.
+func (e *Engine) DropInitialMemtables(ctx context.Context) (err error) {
+	// The queue reaches five memtables before its first flush, so the array has room for three more.
+	const rotationCount = 4
+	if e.db.Metrics().MemTable.Size < e.options.Tuning.MemtableBytes || e.hasDroppedInitialMemtables.Swap(true) {
+		return nil
+	}
+	for index := 0; index < rotationCount && err == nil; index++ {
+		err = e.FlushMemtable(ctx)
+	}
+	return err
+}
+
 // ListCompactionRanges divides [lower, upper) at the tables of the last level. highWatermark is the newest write in any of its tables.
 func (e *Engine) ListCompactionRanges(lower, upper []byte) (ranges []Range, highWatermark pebble.SeqNum, err error) {
 	levels, err := e.db.SSTables(pebble.WithKeyRangeFilter(lower, upper))

@@ -59,6 +59,8 @@ type Engine struct {
 	recorder *integrity.Recorder
 	// isOpen is set once db is, which a flush during pebble.Open precedes.
 	isOpen atomic.Bool
+	// hasDroppedInitialMemtables is set by DropInitialMemtables.
+	hasDroppedInitialMemtables atomic.Bool
 	// abandoned is set if Pebble can never be closed; see parkIfPebbleWouldPanic.
 	abandoned *notify.Latch
 	// drained is set when the last reference is released.

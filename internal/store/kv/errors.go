@@ -14,6 +14,10 @@ var (
 	ErrUnavailable = errors.New("storage is unavailable")
 	ErrCorruption  = errors.New("stored data is corrupt")
 	ErrInUse       = errors.New("the data directory is in use by another process, or already open in this one")
+
+	ErrInvalidArgument   = errors.New("invalid argument")
+	ErrUnsupportedFormat = errors.New("unsupported storage format")
+	ErrNoObjectStorage   = fmt.Errorf("%w: the configuration has no object_storage section", ErrInvalidArgument)
 )
 
 // ClassifyError wraps an error from Pebble or the file system in the matching sentinel.

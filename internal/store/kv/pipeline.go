@@ -16,6 +16,9 @@ const (
 	unawaitedSyncDelay = 50 * time.Millisecond
 	// maxFsyncEstimate keeps one stalled fsync from delaying the next.
 	maxFsyncEstimate = 250 * time.Millisecond
+	// A disk is slow once an fsync has taken slowFsyncDuration, and until a faster one ends or slowDiskExpiry has passed.
+	slowFsyncDuration = 400 * time.Millisecond
+	slowDiskExpiry    = time.Minute
 )
 
 // The pipeline orders commits and shares fsyncs between them.
@@ -46,6 +49,9 @@ type pipeline struct {
 	currentSync, nextSync chan struct{}
 	timer                 *time.Timer
 	isTimerArmed          bool
+	// fsyncStartTime is zero between fsyncs. slowDuration sums the consecutive slow ones up to fsyncEndTime.
+	fsyncStartTime, fsyncEndTime time.Time
+	slowDuration                 time.Duration
 
 	wake, stopping, stopped chan struct{}
 }
@@ -140,6 +146,9 @@ func (p *pipeline) WaitForPrepared() error {
 	return p.WaitForCommitIndex(commitIndex)
 }
 
+// StartedCommitIndex returns the last commit that a reader can have seen. During Commit.Prepare it is the previous commit.
+func (p *pipeline) StartedCommitIndex() uint64 { return p.startedCommitIndex.Load() }
+
 // DurableCommitIndex returns the last durable commit.
 func (p *pipeline) DurableCommitIndex() uint64 { return p.durableCommitIndex.Load() }
 
@@ -147,6 +156,31 @@ func (p *pipeline) DurableCommitIndex() uint64 { return p.durableCommitIndex.Loa
 // The last one alone may have been small.
 func (p *pipeline) EstimateFsyncDuration() time.Duration {
 	return time.Duration(p.fsyncEstimate.Load())
+}
+
+// MeasureSlowDisk returns the total time of the latest consecutive fsyncs, including the current one, that have each taken slowFsyncDuration.
+func (p *pipeline) MeasureSlowDisk() (duration time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if current := time.Since(p.fsyncStartTime); !p.fsyncStartTime.IsZero() && current >= slowFsyncDuration {
+		duration = current
+	}
+	if time.Since(p.fsyncEndTime) < slowDiskExpiry {
+		duration += p.slowDuration
+	}
+	return duration
+}
+
+func (p *pipeline) recordFsync(duration time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if duration < slowFsyncDuration || p.fsyncStartTime.Sub(p.fsyncEndTime) >= slowDiskExpiry {
+		p.slowDuration = 0
+	}
+	if duration >= slowFsyncDuration {
+		p.slowDuration += duration
+	}
+	p.fsyncStartTime, p.fsyncEndTime = time.Time{}, time.Now()
 }
 
 // CountCommittedBytes returns the total size of the batches applied so far.
@@ -198,9 +232,10 @@ func (p *pipeline) syncApplied() error {
 	p.currentSync, p.nextSync = synced, make(chan struct{})
 	p.isTimerArmed = false
 	p.timer.Stop()
+	start := time.Now()
+	p.fsyncStartTime = start
 	p.mutex.Unlock()
 
-	start := time.Now()
 	if err := p.engine.db.LogData(nil, pebble.Sync); err != nil {
 		return ClassifyError(err)
 	}
@@ -208,6 +243,7 @@ func (p *pipeline) syncApplied() error {
 		return err
 	}
 	duration, options := time.Since(start), &p.engine.options
+	p.recordFsync(duration)
 	p.fsyncEstimate.Store(int64(min(max(duration, p.EstimateFsyncDuration()*7/8), maxFsyncEstimate)))
 	options.Counters.FsyncCount.Add(1)
 	if options.ObserveFsync != nil {

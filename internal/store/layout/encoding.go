@@ -14,24 +14,28 @@ import (
 
 // Flags of headers, entries and records.
 const (
-	FlagDeleted         = 1 << iota // the winner is a tombstone
-	FlagConflicted                  // see revtree.State.IsConflicted
-	FlagEvicted                     // the state was dropped, and the payload is an evicted version
-	FlagWide                        // the payload is not a whole state
-	FlagDeparted                    // entries only: the channel is not in the current channel set
-	FlagAttachments                 // a leaf may have attachments; always set for a wide document
-	FlagRewritten                   // headers only: the record key was set twice, which rules out SingleDelete
-	FlagReassigned                  // the channels changed after this node first stored the document
-	FlagHidden                      // the document has left the subscription, but is not yet safe to drop
-	FlagPulledOnly                  // every edit came from an upstream; set only under a subscription
-	FlagReplicated                  // eviction markers only: two hubs held the evicted version
-	FlagAmbiguousWinner             // see revtree.State.HasAmbiguousWinner
-	FlagForwarded                   // a client has pushed the document, which was never in the subscription
-	FlagLocalCreation               // the state began with a write or a client's push, and no upstream has changed it
-	FlagPathGap                     // hubs only: another server may have fingerprints that this one lacks
+	FlagDeleted     = 1 << iota // the winner is a tombstone
+	FlagConflicted              // see revtree.State.IsConflicted
+	FlagEvicted                 // the state was dropped, and the payload is an evicted version
+	FlagWide                    // the payload is not a whole state
+	FlagDeparted                // entries only: the channel is not in the current channel set
+	FlagAttachments             // a leaf may have attachments; always set for a wide document
+	FlagRewritten               // headers only: the record key was set twice, which rules out SingleDelete
+	flagRetired1
+	FlagHidden          // the document has left the subscription, but is not yet safe to drop
+	FlagPulledOnly      // every edit came from an upstream; set only on a tablet or under a subscription
+	FlagReplicated      // eviction markers only: two hubs held the evicted version
+	FlagAmbiguousWinner // see revtree.State.HasAmbiguousWinner
+	flagRetired2
+	flagRetired3
+	FlagPathGap       // hubs only: another server may have fingerprints that this one lacks
+	flagRoutingDigest // encoded pointers and entries only: Header.RoutingDigest follows the flags
+	FlagUnanswered    // the routing state has requests that no server has answered
 
+	// RetiredFlags are those that only earlier formats set.
+	RetiredFlags = flagRetired1 | flagRetired2 | flagRetired3
 	// localFlags cannot be derived from the state, so the record stores them.
-	localFlags = FlagReassigned | FlagHidden | FlagPulledOnly | FlagReplicated | FlagForwarded | FlagLocalCreation | FlagPathGap
+	localFlags = FlagHidden | FlagPulledOnly | FlagReplicated | FlagPathGap | FlagUnanswered | RetiredFlags
 )
 
 func AppendField[T string | []byte](dst []byte, field T) []byte {
@@ -84,6 +88,16 @@ func (l ChannelList) GetHistory() []string {
 		history = append(history, string(name))
 	}
 	return history
+}
+
+// GetCurrentChannels returns the current channel set.
+func (l ChannelList) GetCurrentChannels() (channels []string) {
+	for name, isCurrent := range l.All() {
+		if isCurrent {
+			channels = append(channels, string(name))
+		}
+	}
+	return channels
 }
 
 // ComputeLocalityKey hashes the current channel set, so that documents with the same readers are adjacent.
@@ -145,13 +159,15 @@ func (s ChannelSet) Intersect(other ChannelSet) ChannelSet {
 
 // A Header is what the indexes know about a document. The zero value is an absent document.
 type Header struct {
-	Sequence    uint64
-	Flags       uint64
-	Digest      revtree.Digest
-	LocalityKey uint32
-	LeafCount   uint64
-	Winner      []byte // encoded revision id; empty for an eviction marker
-	Channels    ChannelList
+	Sequence uint64
+	Flags    uint64
+	Digest   revtree.Digest
+	// RoutingDigest is the part of Digest that release 0.4.0 lacks.
+	RoutingDigest revtree.Digest
+	LocalityKey   uint32
+	LeafCount     uint64
+	Winner        []byte // encoded revision id; empty for an eviction marker
+	Channels      ChannelList
 	// Payload is that of the record, possibly decompressed. Only a header from the documentCache has it.
 	Payload []byte
 }
@@ -177,7 +193,11 @@ func (h *Header) AddLocalFlags(flags uint64) {
 func (h *Header) appendFields(dst []byte, flags uint64, channels ChannelList) []byte {
 	dst = binary.LittleEndian.AppendUint64(dst, uint64(h.Digest))
 	dst = AppendField(dst, h.Winner)
-	dst = binary.AppendUvarint(dst, flags)
+	if h.RoutingDigest == 0 {
+		dst = binary.AppendUvarint(dst, flags)
+	} else {
+		dst = binary.LittleEndian.AppendUint64(binary.AppendUvarint(dst, flags|flagRoutingDigest), uint64(h.RoutingDigest))
+	}
 	dst = binary.AppendUvarint(dst, h.LeafCount)
 	dst = binary.LittleEndian.AppendUint32(dst, h.LocalityKey)
 	return AppendField(dst, []byte(channels))
@@ -186,7 +206,10 @@ func (h *Header) appendFields(dst []byte, flags uint64, channels ChannelList) []
 func (h *Header) readFields(d *binread.Decoder) {
 	h.Digest = revtree.Digest(d.ReadUint64())
 	h.Winner = d.ReadField()
-	h.Flags = d.ReadUvarint()
+	h.Flags, h.RoutingDigest = d.ReadUvarint(), 0
+	if h.Flags&flagRoutingDigest != 0 {
+		h.Flags, h.RoutingDigest = h.Flags&^flagRoutingDigest, revtree.Digest(d.ReadUint64())
+	}
 	h.LeafCount = d.ReadUvarint()
 	h.LocalityKey = d.ReadUint32()
 	h.Channels = d.ReadField()

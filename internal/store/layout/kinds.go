@@ -16,13 +16,15 @@ const (
 	KindBlob            = 'A' // section, suffix -> see the sections of the blob index
 	KindFingerprints    = 'F' // id, block, page path -> checksum, sequence of the last addition, fingerprints
 	KindAncestryGaps    = 'G' // id -> checksum, the ancestors that neither paths nor fingerprints list, retention marks
-	KindOwnEdits        = 'O' // id -> checksum, sequence of the last local write, its writers' counters; only on a tablet
+	KindHistory         = 'H' // id, generation, key of the change -> checksum, whether it is forwarded, history record
+	KindOwnWriter       = 'O' // writer id -> 1, for each with which a tablet has edited
 	KindIndexEntry      = 'Q' // index id, position -> length of the id, channels
 	KindStagedItem      = 'T' // id, namespace, group, name -> time, length of the content under KindStaged
 	KindWide            = 'W' // id, part, suffix -> checksummed value
 	KindAttached        = 'a' // id -> nothing, for each document with FlagAttachments
 	KindCodebook        = 'b' // codebook.ID -> codebook; only formats 1 and 2 add them
 	KindChannel         = 'c' // channel, sequence -> entry; the empty channel is the whole feed
+	KindHistoryLog      = 'h' // position -> checksum, time, origin, the keys of KindHistory of one commit
 	KindPointer         = 'i' // id -> header
 	KindSalvagedPointer = 'j' // a pointer of the damaged engine, only during a rebuild
 	KindRefetch         = 'k' // id -> version vector
@@ -56,11 +58,13 @@ var databaseKinds = [256]KindProperties{
 	KindConflict:        {IsDerived: true, IsCounted: true},
 	KindCounters:        {},
 	KindFingerprints:    {},
+	KindHistory:         {},
+	KindHistoryLog:      {},
 	KindIndexEntry:      {IsDerived: true},
 	KindIndexState:      {IsDerived: true},
 	KindLocal:           {},
 	KindMetadata:        {},
-	KindOwnEdits:        {},
+	KindOwnWriter:       {},
 	KindPointer:         {IsDerived: true},
 	KindRefetch:         {},
 	KindRecord:          {IsCounted: true},

@@ -26,6 +26,7 @@ type Report struct {
 // Keys of Report.Counts that tests require.
 const (
 	CountAcknowledgedWrites = "acknowledged writes"
+	CountReplicatedWrites   = "writes confirmed on two hubs"
 	CountRefusedStaleWrites = "writes refused with 409"
 	CountConflictReads      = "reads with a conflict"
 	CountPrunedReads        = "reads with a pruned path"

@@ -134,7 +134,7 @@ func (d *documentChecker) checkSurvival(hubRead *Operation) {
 // mayHaveLostOnlyCopy reports whether the node's disk was lost before a backup or a sync copied what operation showed.
 // It relies on the fleet syncing between two disk losses.
 func (d *documentChecker) mayHaveLostOnlyCopy(operation *Operation) bool {
-	return slices.ContainsFunc(d.record.DiskLosses, func(loss DiskLoss) bool {
+	return len(operation.ConfirmedHubs) == 0 && slices.ContainsFunc(d.record.DiskLosses, func(loss DiskLoss) bool {
 		return loss.Node == operation.Node && loss.ImageTime < operation.End && operation.Start < loss.End &&
 			!slices.ContainsFunc(d.syncs, func(sync *Operation) bool {
 				return sync.Node == loss.Node && operation.End < sync.Start && sync.End < loss.Start

@@ -42,6 +42,14 @@ func (d *documentChecker) checkOrder() {
 		return common
 	}
 	for _, operation := range d.operations {
+		if len(operation.ConfirmedHubs) > 0 {
+			d.report.Counts[CountReplicatedWrites]++
+		}
+		for _, hub := range operation.ConfirmedHubs {
+			if !d.overlapsDiskLoss(operation, hub) {
+				events = append(events, event{operation.End, func() { replicas[hub].held = replicas[hub].held.Union(d.shown[operation]) }})
+			}
+		}
 		if d.overlapsDiskLoss(operation, operation.Node) {
 			continue
 		}

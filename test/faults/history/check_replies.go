@@ -104,9 +104,9 @@ func (d *documentChecker) checkLeafSet(operation *Operation, leaves []*revision)
 		case r == next:
 			d.reportViolation("duplicate leaf", operation, "%v", r)
 		case !r.isAncestorOf(next):
-		case len(r.attempts) == 1:
+		case len(r.attempts) == 1, operation.Start >= d.record.FinalReadsStart:
 			d.reportViolation("false conflict", operation, "leaf %v is an ancestor of leaf %v", r, next)
-		default:
+		default: // Only a fingerprint links the two, which the node may get later.
 			d.report.Counts["reads with an ancestor leaf that was written twice"]++
 		}
 	}
@@ -148,7 +148,7 @@ func (d *documentChecker) checkVisibility(operation *Operation, leaves frontier)
 	// A live leaf in other channels arrives only beside a leaf in the node's own.
 	for _, leaf := range leaves {
 		if !leaf.Deleted && leaf.isOutside(node.Channels) && !hasLiveLeafIn(leaves, node.Channels) && !d.mayReceive(node, leaf, operation.End) &&
-			(len(leaves) == 1 || !d.hasIneffectiveMove(leaf, node.Channels)) {
+			(len(leaves) == 1 && !d.mayRouteTo(leaves, node.Channels) || len(leaves) > 1 && !d.hasIneffectiveMove(leaf, node.Channels)) {
 			d.reportViolation("leak", operation, "%v of channels %v was never in a state of the subscription %v", leaf, leaf.channels, node.Channels)
 		}
 	}

@@ -68,7 +68,8 @@ func (d *documentChecker) isUploadedBy(r *revision, node Node) bool {
 // mayDrop extends graph.canDrop to a revision that returns the document to channels without effect: its
 // writer could not read the parent, and another edit is concurrent with it.
 func (d *documentChecker) mayDrop(r *revision, channels []string, deadline Time) bool {
-	if d.graph.canDrop(r, channels, deadline) {
+	isOutside := func(current *revision) bool { return current != r && current.isOutside(channels) }
+	if d.graph.canDrop(r, channels, deadline) || len(channels) > 0 && slices.ContainsFunc(d.listAssignedRevisions(r), isOutside) {
 		return true
 	}
 	move := r
@@ -86,10 +87,45 @@ func (d *documentChecker) isWrittenByFormerHolder(r *revision) bool {
 	return r.parent != nil && len(writerChannels) > 0 && r.parent.isOutside(writerChannels)
 }
 
+// listAssignedRevisions returns the revisions whose channels can be current while leaf is the only one, starting with leaf.
+// The latest move has no effect if its writer did not read the current channels, unless it corrects the writer's own
+// assignment before another node's edit.
+func (d *documentChecker) listAssignedRevisions(leaf *revision) []*revision {
+	assigned, move := []*revision{leaf}, findLatestMove(leaf)
+	if move.parent == nil {
+		return assigned
+	}
+	writer := d.nodes[move.attempts[0].Node]
+	if len(writer.Channels) == 0 {
+		return assigned
+	}
+	isOwnCorrection := true
+	for r, previous := move.parent, findLatestMove(move.parent); r != previous.parent; r = r.parent {
+		isOwnCorrection = isOwnCorrection && r.attempts[0].Node == writer.Name
+	}
+	for _, earlier := range d.listAssignedRevisions(move.parent) {
+		if earlier.isOutside(writer.Channels) && (earlier != move.parent || !isOwnCorrection) {
+			assigned = append(assigned, earlier)
+		}
+	}
+	return assigned
+}
+
+// findLatestMove returns the oldest revision from which the path to r keeps its channels.
+func findLatestMove(r *revision) *revision {
+	for r.parent != nil && slices.Equal(r.channels, r.parent.channels) {
+		r = r.parent
+	}
+	return r
+}
+
 // mayRouteTo reports whether the current channels of a state with leaves can meet channels. Only in a
-// conflict, resolved or not, can they be those of an ancestor.
+// conflict, resolved or not, can they be those of any ancestor.
 func (d *documentChecker) mayRouteTo(leaves frontier, channels []string) bool {
-	return hasLiveLeafIn(leaves, channels) || (len(leaves) > 1 || countLive(leaves) == 0) && d.hasHadChannel(leaves, channels)
+	if len(leaves) > 1 || countLive(leaves) == 0 {
+		return hasLiveLeafIn(leaves, channels) || d.hasHadChannel(leaves, channels)
+	}
+	return slices.ContainsFunc(d.listAssignedRevisions(leaves[0]), func(r *revision) bool { return intersects(r.channels, channels) })
 }
 
 // checkCurrentChannels checks what a hub has reported for its final leaves.
@@ -97,7 +133,11 @@ func (d *documentChecker) checkCurrentChannels(operation *Operation, leaves fron
 	var expected []string
 	switch move := d.onlyMove; {
 	case len(leaves) == 1 && len(leaves[0].channels) > 0:
-		expected = leaves[0].channels
+		assigned := d.listAssignedRevisions(leaves[0])
+		isCurrent := func(r *revision) bool {
+			return slices.Equal(operation.Channels, slices.Sorted(slices.Values(r.channels)))
+		}
+		expected = assigned[max(0, slices.IndexFunc(assigned, isCurrent))].channels
 	case move != nil && leaves.Covers(move):
 		d.report.Counts[CountHeldReassignments]++
 		expected = move.channels

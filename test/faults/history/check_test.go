@@ -42,6 +42,12 @@ func (b *builder) addWrite(node, parent, channel string) string {
 	}})
 }
 
+func (b *builder) addReplicatedWrite(node, parent string) string {
+	revision := b.addWrite(node, parent, "crew-1")
+	b.Operations[len(b.Operations)-1].ConfirmedHubs = []string{"hub-1", "hub-2"}
+	return revision
+}
+
 func (b *builder) addEdit(node string, edit Edit) string {
 	operation := b.addOperation(KindWrite, node, http.StatusCreated)
 	operation.Edits, operation.Revision = []Edit{edit}, computeRevision(edit)
@@ -196,6 +202,18 @@ func TestCheck(t *testing.T) {
 		}},
 		{"reassignment is dropped before its upload", "lost edit", func() { b.addWrite("tablet", root, "crew-2"); b.addReply(KindRead, "tablet") }},
 		{"only copy is lost", "", func() { b.addWrite("hub-2", child, "crew-1"); b.addDiskLoss("hub-2", 0, false) }},
+		{"write with a quorum is lost", "lost edit", func() { b.addReplicatedWrite("tablet", child); b.addDiskLoss("tablet", 0, false) }},
+		{"second hub lacks a write with a quorum", "lost edit", func() {
+			written := b.addReplicatedWrite("hub-1", child)
+			b.addReply(KindRead, "hub-2", child)
+			b.addFinalReads(written)
+		}},
+		{"write with a quorum survives a disk", "", func() {
+			written := b.addReplicatedWrite("hub-1", child)
+			b.addDiskLoss("hub-1", 0, false)
+			b.addReply(KindRead, "hub-1")
+			b.addFinalReads(written)
+		}},
 		{"synced edit is lost", "lost edit", func() { b.addWrite("hub-2", child, "crew-1"); b.addSync("hub-2"); b.addDiskLoss("hub-2", 0, false) }},
 		{"edit in the backup is lost", "lost edit", func() { b.addWrite("hub-2", child, "crew-1"); b.addDiskLoss("hub-2", b.now+6, false) }},
 		{"empty disk answers early", "lost edit", func() { b.addDiskLoss("hub-2", 0, true); b.addReply(KindRead, "hub-2", root) }},

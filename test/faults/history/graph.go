@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/revhistory"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/test/editgraph"
 )
@@ -22,7 +23,28 @@ func computeRevision(edit Edit) string {
 		hash, _ := hex.DecodeString(attachment.SHA256) // An invalid hash gives an id that no reply matches.
 		copy(attachments[index].SHA256[:], hash)
 	}
-	return document.ComputeRevisionID(parent, edit.Deleted, []byte(edit.Body), attachments).String()
+	id := document.ComputeRevisionID(parent, edit.Deleted, []byte(edit.Body), attachments)
+	if len(edit.mergedLosers) > 0 {
+		id = revhistory.MarkRevisionID(id, revhistory.ManualMerge, edit.mergedLosers)
+	}
+	return id.String()
+}
+
+// markResolution gives the edits of a resolution the form that a node with history writes, if a reply has an id of that form.
+func markResolution(operation *Operation, shownIDs map[string]bool) {
+	edits := slices.Clone(operation.Edits)
+	edits[0].mergedLosers = nil
+	for _, tombstone := range edits[1:] {
+		loser, _ := revtree.ParseRevisionID(tombstone.Parent)
+		edits[0].mergedLosers = append(edits[0].mergedLosers, loser)
+	}
+	merge, _ := revtree.ParseRevisionID(computeRevision(edits[0]))
+	for index, loser := range edits[0].mergedLosers {
+		edits[index+1].Body = string(revhistory.BuildTombstone(loser, merge).Body)
+	}
+	if operation.Revision == merge.String() || slices.ContainsFunc(edits, func(edit Edit) bool { return shownIDs[computeRevision(edit)] }) {
+		operation.Edits = edits
+	}
 }
 
 // revision is a vertex of a document's edit graph.
@@ -86,6 +108,8 @@ func buildGraph(operations []*Operation, shownIDs map[string]bool) *graph {
 	for _, operation := range operations {
 		if operation.isRefused() {
 			continue
+		} else if operation.Kind == KindResolve {
+			markResolution(operation, shownIDs)
 		}
 		for _, edit := range operation.Edits {
 			addAttempt(computeRevision(edit), edit, operation)
@@ -97,7 +121,7 @@ func buildGraph(operations []*Operation, shownIDs map[string]bool) *graph {
 	// A write without a parent extends the winning tombstone if the node has one, and takes a branch id if the node has hidden or dropped the document.
 	for _, operation := range creations {
 		for _, tombstone := range tombstones {
-			if edit := (Edit{operation.Edits[0].Content, tombstone.id}); shownIDs[computeRevision(edit)] {
+			if edit := (Edit{Content: operation.Edits[0].Content, Parent: tombstone.id}); shownIDs[computeRevision(edit)] {
 				addAttempt(computeRevision(edit), edit, operation)
 			}
 		}

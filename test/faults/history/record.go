@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+
+	"github.com/portmere/coppice/internal/revtree"
 )
 
 // Time is nanoseconds since Record.StartTime, on the recording process's monotonic clock.
@@ -60,6 +62,8 @@ type Leaf struct {
 type Edit struct {
 	Content
 	Parent string
+	// mergedLosers is set by markResolution.
+	mergedLosers []revtree.RevisionID
 }
 
 // Kind is the type of an Operation.
@@ -92,6 +96,8 @@ type Operation struct {
 	Revision   string   `json:",omitempty"` // of an acknowledged write
 	Leaves     []int32  `json:",omitempty"` // indexes in Record.Leaves
 	Channels   []string `json:",omitempty"`
+	// ConfirmedHubs names the hubs that hold a write, by the status 201 for w=2.
+	ConfirmedHubs []string `json:",omitempty"`
 }
 
 // IsSuccessful reports whether the reply had a 2xx status.

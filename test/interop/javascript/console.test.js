@@ -216,6 +216,35 @@ test("a resolution keeps the photos of every leaf unless that is turned off", as
   }
 });
 
+test("pending records are listed, inspected, released and discarded", async () => {
+  const { credentials: [{ token }] } = await callServer("POST", "/_credentials",
+    { credentials: [{ name: "tablet-mistyped", grants: { "work-orders": { read: ["crew-1"], write: ["crew-1"] } } }] });
+  const ids = ["<b>moved</b>", "released", "discarded"];
+  for (const id of ids) {
+    await writeLeaves(id, { a: { channels: ["crew-1"] } });
+    const response = await fetch(`${origin}${formatPath(id)}?new_edits=false`, {
+      method: "PUT",
+      headers: { Authorization: `Bearer ${token}`, "Content-Type": "application/json" },
+      body: '{"_revisions":{"start":2,"ids":["b","a"]},"channels":["crew-2"],"serial":12345678901234567890,"_attachments":{"photo":{"content_type":"text/plain","data":"cGl4ZWxz"}}}',
+    });
+    assert.equal(response.status, 403);
+  }
+  await clickLink("Quarantine");
+  await saveScreenshot("quarantine");
+  for (const [index, [action, expectedState]] of [["Release and move", "2-b crew-2"], ["Release", "2-b crew-1"], ["Discard", "1-a crew-1"]].entries()) {
+    await waitForText(`${ids.length - index} in all`);
+    await clickLink(ids[index]);
+    await waitForText("12345678901234567890");
+    await saveScreenshot("pending-record");
+    assert.equal(await page.getByRole("link", { name: "photo" }).evaluate(async (link) => (await fetch(link.href, { headers: { "Coppice-Console": "1" } })).text()), "pixels");
+    await page.getByRole("button", { name: action, exact: true }).click();
+    await page.getByRole("dialog").getByRole("button", { name: action }).click();
+    await waitForText(`${ids.length - index - 1} in all`);
+    const tree = await callServer("GET", `/work-orders/_tree/${encodeURIComponent(ids[index])}`);
+    assert.equal(`${tree.winner} ${tree.channels}`, expectedState);
+  }
+});
+
 test("logging out returns to the login form", async () => {
   await clickButton("Log out");
   await page.getByLabel("Password").waitFor();

@@ -83,3 +83,45 @@ test("a first pull starts at an integer since", async () => {
   await local.get("later");
   await assert.rejects(local.get("earlier"), { status: 404 });
 });
+
+/**
+ * Opens a new database as an administrator, and as a user of the channel "north".
+ * @returns {Promise<{name: string, remote: PouchDB.Database<any>, asUser: PouchDB.Database<any>}>}
+ */
+async function prepareCrew() {
+  const name = generateName();
+  const remote = openRemote(name);
+  await remote.info();
+  const auth = { username: generateName(), password: generateName() };
+  await callServer("PUT", `/_users/${auth.username}`, { password: auth.password, grants: { [name]: { read: ["north"], write: ["north"] } } });
+  return { name, remote, asUser: openRemote(name, auth) };
+}
+
+test("a user creates, deletes and re-creates a document offline", async () => {
+  const [tablet, { name, remote, asUser }] = [openLocal(), await prepareCrew()];
+  const { rev } = await tablet.put({ _id: "draft", channels: ["north"] });
+  await tablet.remove("draft", rev);
+  assert.deepEqual((await tablet.replicate.to(asUser)).errors, []);
+  assert.deepEqual((await callServer("GET", `/${name}/_quarantine`)).rows, []);
+  const recreated = await tablet.put({ _id: "draft", channels: ["north"] });
+  assert.deepEqual((await tablet.replicate.to(asUser)).errors, []);
+  assert.equal((await remote.get("draft"))._rev, recreated.rev);
+  assert.deepEqual((await callServer("GET", `/${name}/_conflicts`)).rows, []);
+});
+
+test("an offline edit and deletion conflict with the server's edit, and a resolution does not", async () => {
+  const [tablet, { name, remote, asUser }] = [openLocal(), await prepareCrew()];
+  const ids = ["deleted", "resolved"];
+  await remote.bulkDocs(ids.map((_id) => ({ _id, channels: ["north"] })));
+  await tablet.replicate.from(asUser);
+  const ownRevisions = [];
+  for (const id of ids) {
+    await remote.put({ ...(await remote.get(id)), by: "server" });
+    ownRevisions.push((await tablet.put({ ...(await tablet.get(id)), by: "tablet" })).rev);
+  }
+  await tablet.replicate.from(asUser, { doc_ids: ["resolved"] });
+  for (const [index, id] of ids.entries()) await tablet.remove(id, ownRevisions[index]);
+  assert.deepEqual((await tablet.replicate.to(asUser)).errors, []);
+  const { rows } = await callServer("GET", `/${name}/_conflicts`);
+  assert.deepEqual(rows.map((/** @type {{id: string, delete_conflict?: boolean}} */ row) => [row.id, row.delete_conflict]), [["deleted", true]]);
+});

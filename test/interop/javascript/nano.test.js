@@ -16,7 +16,8 @@ async function createDatabase() {
   return { connection, name, database: connection.use(name) };
 }
 
-test("cookie login and database management", async () => {
+// A sharded database cannot be deleted.
+test("cookie login and database management", { skip: process.env.SERVER_NAME === "sharded" }, async () => {
   await assert.rejects(nano(origin).db.list(), { statusCode: 401 });
   const { connection, name } = await createDatabase();
   assert.equal((await connection.session()).userCtx.name, username);

@@ -38,6 +38,14 @@ type Revision struct {
 	AlternativeBodies []string
 	// IsShown is set once a node has acknowledged or returned the revision.
 	IsShown bool
+	// IsResolution is set for the live revision of a resolution.
+	IsResolution bool
+	// IsWrittenAlone is set once a write that is no resolution has attempted the revision.
+	IsWrittenAlone bool
+	// IsDeletion is set for a tombstone that is known to have left its author no live leaf.
+	IsDeletion bool
+	// IsBranchDeletion is set for a tombstone that is known to have left its author another live leaf.
+	IsBranchDeletion bool
 
 	document *Document
 }
@@ -64,17 +72,20 @@ func (r *Revision) String() string {
 // DescendsFrom reports whether ancestor is r or one of its ancestors.
 func (r *Revision) DescendsFrom(ancestor *Revision) bool { return editgraph.DescendsFrom(r, ancestor) }
 
-// HasSeveralOrigins reports whether r may have entered the fleet more than once, or under a new dot
-// that protects it from a defective device.
-func (r *Revision) HasSeveralOrigins() bool {
-	return r.AttemptCount > 1 || r.document.HasDefectiveWriter
+// MayHaveUnrelatedDots reports whether r may have entered the fleet more than once, or has got a new dot from a guard.
+func (r *Revision) MayHaveUnrelatedDots() bool {
+	return r.AttemptCount > 1 || r.document.HasReissuedLeaf || r.isDefective()
+}
+
+// isDefective reports whether the defective device has written r, or a split of what it has written.
+func (r *Revision) isDefective() bool {
+	return len(r.AlternativeBodies) > 0 || r.Parent != nil && slices.Contains(r.Parent.AlternativeBodies, r.Body)
 }
 
 // MustSupersede reports whether a node that holds r must not show ancestor as a leaf, whatever was pruned.
-// The two exceptions are the limits in docs/guarantees.md: ancestor entered the fleet more than once,
-// or the chain from it to r passed through a stock peer.
+// Otherwise only a fingerprint links the two, which a node may get later; see CheckConvergedLeaves.
 func (r *Revision) MustSupersede(ancestor *Revision) bool {
-	if r == ancestor || ancestor.HasSeveralOrigins() {
+	if r == ancestor || ancestor.MayHaveUnrelatedDots() {
 		return false
 	}
 	for ; r != nil && r.Generation > ancestor.Generation; r = r.Parent {
@@ -100,6 +111,12 @@ type Document struct {
 	byID      map[string]*Revision
 	// HasDefectiveWriter is set once a defective device may have sent a state of the document.
 	HasDefectiveWriter bool
+	// HasReissuedLeaf is set once a guard has kept a covered leaf, which may be one that another node has extended.
+	HasReissuedLeaf bool
+	// IsReleased is set once an administrator has released a pending record of the document.
+	IsReleased bool
+	// IsSalvagedOnServer is set once damage has changed a server's state of the document. The creation that the server derives replicates.
+	IsSalvagedOnServer bool
 }
 
 // NewDocument returns an empty graph.

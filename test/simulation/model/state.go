@@ -61,3 +61,16 @@ func (d *Document) checkLeaf(leaf Leaf) (*Revision, error) {
 func compareWinners(first, second *Revision) int {
 	return editgraph.CompareWinners(first.toLeaf(), second.toLeaf())
 }
+
+// CheckConvergedLeaves requires that no leaf is an ancestor of another, however often it has entered the fleet.
+// The exception is a chain with a revision for which mayHaveUnknownParent is true.
+func CheckConvergedLeaves(leaves Frontier, mayHaveUnknownParent func(*Revision) bool) error {
+	for _, leaf := range leaves {
+		for r := leaf; r.Parent != nil && !mayHaveUnknownParent(r); r = r.Parent {
+			if slices.Contains(leaves, r.Parent) {
+				return fmt.Errorf("false conflict after convergence: leaf %v is an ancestor of leaf %v", r.Parent, leaf)
+			}
+		}
+	}
+	return nil
+}

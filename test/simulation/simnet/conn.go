@@ -12,6 +12,9 @@ import (
 // packetBytes bounds a segment under a Budget, so that a reset loses only what the link has not transmitted.
 const packetBytes = 1400
 
+// minSegmentsPerSecond splits a large write on a slow link, which the reader would otherwise see as silence until its last byte.
+const minSegmentsPerSecond = 10
+
 type segment struct {
 	data        []byte
 	arrivalTime time.Time
@@ -158,6 +161,8 @@ func (c *Conn) Write(data []byte) (int, error) {
 		}
 		if network.options.Budget != (Budget{}) {
 			byteCount = min(byteCount, packetBytes)
+		} else if rate := network.options.BytesPerSecond; rate > 0 {
+			byteCount = min(byteCount, max(packetBytes, rate/minSegmentsPerSecond))
 		}
 		if out.remainingBytes > 0 {
 			byteCount = min(byteCount, out.remainingBytes)

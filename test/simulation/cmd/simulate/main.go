@@ -14,18 +14,20 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strconv"
+	"strings"
 	"time"
 )
 
 const simulationPackage = "github.com/portmere/coppice/test/simulation"
 
 type options struct {
-	firstSeed, seedCount, replaySeed                 uint64
-	workerCount, maximumFailures                     int
-	seedTimeout                                      time.Duration
-	traceDirectory                                   string
-	usesUnmodifiedRuntime, repeats                   bool
-	hasUnreliableLinks, hasSmallDisks, authenticates bool
+	firstSeed, seedCount, replaySeed                                                   uint64
+	workerCount, maximumFailures                                                       int
+	seedTimeout                                                                        time.Duration
+	traceDirectory, seedFile                                                           string
+	usesUnmodifiedRuntime, repeats                                                     bool
+	hasUnreliableLinks, hasSmallDisks, authenticates, merges, movesGroups, movesShards bool
 }
 
 func main() {
@@ -33,6 +35,7 @@ func main() {
 	flag.Uint64Var(&o.firstSeed, "first", 1, "first seed")
 	flag.Uint64Var(&o.seedCount, "count", 1000, "number of seeds")
 	flag.Uint64Var(&o.replaySeed, "replay", 0, "run this seed only, and print its trace")
+	flag.StringVar(&o.seedFile, "seed-file", "", "also run the seeds that this file lists, one per line")
 	flag.IntVar(&o.workerCount, "workers", runtime.NumCPU(), "number of worker processes")
 	flag.IntVar(&o.maximumFailures, "max-failures", 10, "stop after this many failed seeds")
 	flag.DurationVar(&o.seedTimeout, "seed-timeout", 5*time.Minute, "real time after which a seed counts as hung")
@@ -40,8 +43,11 @@ func main() {
 	flag.BoolVar(&o.usesUnmodifiedRuntime, "unmodified-runtime", false, "do not patch the runtime; a seed then does not fix the interleaving")
 	flag.BoolVar(&o.repeats, "repeat", false, "run each seed again in a process of its own, and fail if its trace differs")
 	flag.BoolVar(&o.hasUnreliableLinks, "unreliable", false, "give every connection a byte or time budget to the end, and require progress on large backlogs")
+	flag.BoolVar(&o.movesShards, "shards", false, "move shards between hubs behind gateways, and partition the regions")
+	flag.BoolVar(&o.movesGroups, "groups", false, "move tablets between crews and crews between depots, and require that no edit is lost or refused")
 	flag.BoolVar(&o.authenticates, "authentication", false, "run servers with real tokens over HTTP, and require that no revoked credential is accepted")
 	flag.BoolVar(&o.hasSmallDisks, "small-disks", false, "keep every disk smaller than the attachments that pass through it, and require that disk use levels off")
+	flag.BoolVar(&o.merges, "merge", false, "keep history and merge automatically, and require exact merges that stop when writes do")
 	flag.Parse()
 	if err := run(o); err != nil {
 		fmt.Fprintln(os.Stderr, "simulate:", err)
@@ -60,6 +66,9 @@ func run(o options) (err error) {
 		return err
 	}
 	r := runner{options: o, binaryPath: binaryPath}
+	if r.listedSeeds, err = readSeeds(o.seedFile); err != nil {
+		return err
+	}
 	if o.replaySeed != 0 {
 		command := r.buildCommand(o.replaySeed, 1, "-print-trace")
 		command.Stdout, command.Stderr = os.Stdout, os.Stderr
@@ -81,6 +90,25 @@ func run(o options) (err error) {
 		return err
 	}
 	return errors.Join(seedErr, first.compareTraces(second))
+}
+
+// readSeeds returns nil for an empty path.
+func readSeeds(path string) (seeds []uint64, _ error) {
+	if path == "" {
+		return nil, nil
+	}
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	for _, field := range strings.Fields(string(content)) {
+		seed, err := strconv.ParseUint(field, 10, 64)
+		if err != nil {
+			return nil, fmt.Errorf("read the seeds of %s: %w", path, err)
+		}
+		seeds = append(seeds, seed)
+	}
+	return seeds, nil
 }
 
 func buildSimulation(outputDirectory string, usesUnmodifiedRuntime bool) (binaryPath string, err error) {

@@ -19,12 +19,13 @@ import (
 // runner distributes seeds over worker processes, which isolate panics and hangs.
 type runner struct {
 	options
-	binaryPath string
+	binaryPath  string
+	listedSeeds []uint64
 }
 
 func (r *runner) buildCommand(firstSeed, seedCount uint64, arguments ...string) *exec.Cmd {
 	arguments = append(arguments, "-test.run=^TestSeeds$", fmt.Sprint("-first=", firstSeed), fmt.Sprint("-count-seeds=", seedCount))
-	arguments = append(arguments, fmt.Sprint("-unreliable=", r.hasUnreliableLinks), fmt.Sprint("-small-disks=", r.hasSmallDisks), fmt.Sprint("-authentication=", r.authenticates))
+	arguments = append(arguments, fmt.Sprint("-unreliable=", r.hasUnreliableLinks), fmt.Sprint("-small-disks=", r.hasSmallDisks), fmt.Sprint("-authentication=", r.authenticates), fmt.Sprint("-merge=", r.merges), fmt.Sprint("-groups=", r.movesGroups), fmt.Sprint("-shards=", r.movesShards))
 	command := exec.Command(r.binaryPath, arguments...)
 	// The collector is off during a seed. The limit only keeps a runaway seed from exhausting the machine.
 	command.Env = append(os.Environ(), "GOMEMLIMIT=2GiB")
@@ -37,6 +38,12 @@ func (r *runner) buildCommand(firstSeed, seedCount uint64, arguments ...string) 
 func (r *runner) runSeeds(seedsPerProcess uint64, s *summary) error {
 	var group errgroup.Group
 	group.SetLimit(r.workerCount)
+	for _, seed := range r.listedSeeds {
+		group.Go(func() error {
+			_, err := r.runWorker(seed, seed+1, s)
+			return err
+		})
+	}
 	endSeed := r.firstSeed + r.seedCount
 	for batchStart := r.firstSeed; batchStart < endSeed && !s.hasEnoughFailures(); batchStart += seedsPerProcess {
 		group.Go(func() (err error) {

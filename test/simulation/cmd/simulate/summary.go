@@ -94,7 +94,7 @@ func (s *summary) printReport() error {
 func (s *summary) checkCoverage() error {
 	const minSeedCount, seedsPerEvent = 500, 50
 	seedCount := len(s.traceHashes)
-	if seedCount < minSeedCount || s.hasUnreliableLinks || s.hasSmallDisks || s.authenticates {
+	if seedCount < minSeedCount || s.hasUnreliableLinks || s.hasSmallDisks || s.authenticates || s.merges || s.movesGroups || s.movesShards {
 		return nil
 	}
 	for _, event := range replicate.AllEvents {

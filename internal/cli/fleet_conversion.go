@@ -1,0 +1,116 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/pelletier/go-toml/v2"
+	"github.com/spf13/cobra"
+
+	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/internal/config"
+)
+
+const (
+	// gatewayConfigFile is what a converted hub's operator installs as its nodeConfigFile, once the new hubs run.
+	gatewayConfigFile = "gateway.toml"
+	firstGatewayPair  = "pair-1"
+)
+
+func newFleetShardCommand(g *globalOptions) *cobra.Command {
+	var hubAddresses []string
+	var shardCount int
+	command := &cobra.Command{
+		Use: "shard DIRECTORY", Short: "Convert a running fleet of two hubs to shards", Args: cobra.ExactArgs(1),
+		Long:    "Issue credentials on a running hub, and write a directory for every new hub.\nThe two present hubs become the first pair of gateways, so depots and tablets stay as they are.",
+		Example: "  coppice fleet shard fleet --shards 12 --hub east=h3:5984 --hub west=h4:5984 --config fleet/hub-1/coppice.toml",
+	}
+	dayCount := addLifetimeFlag(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		lifetime, err := convertLifetime(*dayCount)
+		if err != nil {
+			return err
+		}
+		fleet, err := loadFleetDirectory(arguments[0])
+		if err != nil {
+			return err
+		}
+		hubs := parseHubAddresses(hubAddresses, len(fleet.listHubs())+1)
+		directory, err := g.fetchPairDirectory(command.Context())
+		if err != nil {
+			return err
+		}
+		gatewayConfigs, err := fleet.planConversion(shardCount, hubs, directory)
+		if err != nil {
+			return newExitError(exitUsage, "%w", err)
+		} else if err := g.saveGroups(command.Context(), directory); err != nil {
+			return err
+		}
+		issued, err := g.requestCredentials(command.Context(), auth.IssueRequest{Credentials: listCredentials(hubs), Lifetime: lifetime})
+		if err != nil {
+			return err
+		}
+		gatewayPaths := map[string]string{}
+		for name, content := range gatewayConfigs {
+			gatewayPaths[name] = filepath.Join(fleet.path, name, gatewayConfigFile)
+			if err := cmp.Or(os.MkdirAll(filepath.Dir(gatewayPaths[name]), 0o700), os.WriteFile(gatewayPaths[name], content, 0o600)); err != nil {
+				return err
+			}
+		}
+		if err := fleet.writeNodes(hubs, issued); err != nil {
+			return err
+		}
+		return g.printResult(command, map[string]any{"gateway_config_files": gatewayPaths}, func(output io.Writer) {
+			fmt.Fprintf(output, "Wrote %d hub directories in %s.\n1. Start those hubs, and wait with `coppice shard list --wait` on one of them.\n"+
+				"2. On one former hub at a time, replace %s with the %s of its directory, and restart it.\n"+
+				"3. The new hubs answer 503 until they hold the documents of both former hubs.\n", len(hubs), fleet.path, nodeConfigFile, gatewayConfigFile)
+		})
+	}
+	command.Flags().StringArrayVar(&hubAddresses, "hub", nil, "`REGION=HOST:PORT` of a new hub; the first hub's region is also that of the first present hub")
+	command.Flags().IntVar(&shardCount, "shards", 0, "number of shards, which is permanent")
+	_ = command.MarkFlagRequired("hub")
+	_ = command.MarkFlagRequired("shards")
+	return addClientFlags(command)
+}
+
+// planConversion changes the manifest in memory, and returns the configuration of each former hub by its name.
+func (f *fleetDirectory) planConversion(shardCount int, hubs []listedNode, directory *pairDirectory) (map[string][]byte, error) {
+	formerHubs := f.listHubs()
+	if f.ShardCount > 0 {
+		return nil, errors.New("the fleet is sharded already")
+	} else if len(formerHubs) != 2 || len(f.Databases) != 1 || shardCount < 1 {
+		return nil, fmt.Errorf("the fleet has %d hubs and %d databases, and --shards is %d; expected 2 hubs, 1 database and at least 1 shard", len(formerHubs), len(f.Databases), shardCount)
+	}
+	regions := []string{hubs[0].Region, ""}
+	for _, hub := range hubs {
+		if hub.Region != regions[0] {
+			regions[1] = hub.Region
+		}
+	}
+	for index, hub := range formerHubs {
+		server := f.findServer(hub.Name)
+		server.Role, server.placement = auth.RoleDepot, placement{Region: regions[index], GatewayPair: firstGatewayPair, IsGateway: true}
+		formerHubs[index] = *server
+	}
+	f.ShardCount, f.formerHubs = shardCount, formerHubs
+	if err := cmp.Or(f.addNodes(hubs), f.checkShardMap(), directory.addPair(firstGatewayPair, formerHubs, nil)); err != nil {
+		return nil, err
+	}
+	configs := map[string][]byte{}
+	for _, hub := range formerHubs {
+		gateway := listedNode{Credential: auth.Credential{Name: hub.Name, Role: auth.RoleHub}, address: hub.Address, placement: f.findServer(hub.Name).placement}
+		content, err := editConfig(filepath.Join(f.path, hub.Name, nodeConfigFile), func(settings *config.Config) { f.applyShardMap(settings, gateway) })
+		if errors.Is(err, fs.ErrNotExist) { // The directory has been moved to its machine.
+			content, err = toml.Marshal(f.buildConfig(gateway, 0))
+		}
+		if configs[hub.Name] = content; err != nil {
+			return nil, fmt.Errorf("convert the configuration of %s: %w", hub.Name, err)
+		}
+	}
+	return configs, nil
+}

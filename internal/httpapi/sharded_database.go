@@ -1,0 +1,113 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/portmere/coppice/internal/console"
+	"github.com/portmere/coppice/internal/feedposition"
+	"github.com/portmere/coppice/internal/shardrouter"
+	"github.com/portmere/coppice/internal/store"
+)
+
+// joinIncarnationIDs changes when any replica of the region is restored or replaced.
+func joinIncarnationIDs(shards []databaseInfo) string {
+	var ids []string
+	for _, info := range shards {
+		ids = append(ids, info.IncarnationID)
+	}
+	return strconv.FormatUint(xxh3.HashString(strings.Join(ids, ",")), 10)
+}
+
+func joinSequenceTokens(tokens []string) string {
+	sequence, suffix := feedposition.JoinShards(tokens)
+	return strconv.FormatUint(sequence, 10) + suffix
+}
+
+func (h *shardedHandler) getDatabase() error {
+	info, err := sumDatabaseInfo(h.ctx, h.router)
+	if err != nil {
+		return err
+	}
+	return h.sendJSON(http.StatusOK, info)
+}
+
+func sumDatabaseInfo(ctx context.Context, router *shardrouter.Router) (*databaseInfo, error) {
+	shards, err := shardrouter.Gather[databaseInfo](ctx, router, shardrouter.Broadcast(&shardrouter.Request{Method: http.MethodGet}))
+	if err != nil {
+		return nil, err
+	}
+	sum := &databaseInfo{Name: router.Map.Database, PurgeSequence: "0", IncarnationID: joinIncarnationIDs(shards)}
+	sum.Cluster.ShardCount = len(shards)
+	var tokens []string
+	for _, info := range shards {
+		sum.DocumentCount += info.DocumentCount
+		sum.DeletedCount += info.DeletedCount
+		sum.ConflictCount += info.ConflictCount
+		sum.Sizes.File += info.Sizes.File
+		sum.IsCompacting, sum.CompactError = sum.IsCompacting || info.IsCompacting, cmp.Or(sum.CompactError, info.CompactError)
+		sum.Warnings, tokens = append(sum.Warnings, info.Warnings...), append(tokens, info.UpdateSequence)
+	}
+	sum.UpdateSequence = joinSequenceTokens(tokens)
+	return sum, nil
+}
+
+// summarizeShards is the console's view of the sharded database.
+func (s *server) summarizeShards(ctx context.Context) (summary console.DatabaseSummary, _ error) {
+	router := s.newShardRouter(nil, store.FullAccess)
+	info, err := sumDatabaseInfo(ctx, router)
+	if err != nil {
+		return summary, err
+	}
+	summary = console.DatabaseSummary{DocumentCount: info.DocumentCount, ConflictCount: info.ConflictCount, DiskBytes: info.Sizes.File, Compacting: info.IsCompacting}
+	request := &shardrouter.Request{Method: http.MethodGet, Path: "_quarantine", RawQuery: "limit=1"}
+	pages, err := shardrouter.Gather[QuarantinePage](ctx, router, shardrouter.Broadcast(request))
+	for _, page := range pages {
+		summary.PendingRecordCount += page.TotalRows
+	}
+	return summary, err
+}
+
+// loadIncarnationID sets the IncarnationID of the router's scope, once every shard's writes are durable.
+func (h *shardedHandler) loadIncarnationID() error {
+	request := &shardrouter.Request{Method: http.MethodPost, Path: "_ensure_full_commit"}
+	shards, err := shardrouter.Gather[databaseInfo](h.ctx, h.router, shardrouter.Broadcast(request))
+	h.router.Scope.IncarnationID = joinIncarnationIDs(shards)
+	return err
+}
+
+func (h *shardedHandler) ensureFullCommit() error {
+	if err := h.requireJSON(); err != nil {
+		return err
+	}
+	if err := h.loadIncarnationID(); err != nil {
+		return err
+	}
+	return h.sendCommitResult(h.router.Scope.IncarnationID)
+}
+
+// broadcastRequest serves a route whose answer is {"ok":true}.
+func (h *shardedHandler) broadcastRequest() error {
+	body, err := h.readShardRequest()
+	if err != nil {
+		return err
+	}
+	responses, err := h.router.Scatter(h.ctx, shardrouter.Broadcast(h.buildRequest(h.request.Method, "", body)))
+	if err != nil {
+		return err
+	}
+	defer responses.Close()
+	return h.sendOK(responses[0].StatusCode)
+}
+
+func (h *shardedHandler) readShardRequest() ([]byte, error) {
+	if err := h.requireJSON(); err != nil {
+		return nil, err
+	}
+	return h.readBody(MaxQueryRequestBytes)
+}

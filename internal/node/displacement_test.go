@@ -1,0 +1,47 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/portmere/coppice/internal/node"
+)
+
+func TestAuthorOfAnAcknowledgedCreationLearnsThatItIsDisplaced(t *testing.T) {
+	runQuarantineTest(t, func(f *quarantineFixture) {
+		f.hub.SetOnline(false)
+		f.peer.SetOnline(false)
+		f.peer.edit("report", "archive")
+		author := f.addSubscriber("author", node.RoleTablet, "hub", crewChannels, crewChannels)
+		time.Sleep(time.Second)
+		author.edit("report", "crew")
+		waitUntilQuiescent()
+		f.hub.requireGenerations("report", 1)
+		f.hub.reconnect()
+		f.peer.reconnect()
+		if refused := author.getStatus().Refused; len(refused) != 1 || refused[0].ID != "report" {
+			f.t.Fatalf("the author lists %v as refused, expected the report", refused)
+		}
+	})
+}
+
+func TestAuthorOfAHiddenCreationLearnsThatItsDepotHasDisplacedIt(t *testing.T) {
+	runWithTwoHubs(t, func(t *testing.T, f *fleet, hub, _ *member) {
+		channels := []string{"crew", "reports"}
+		depot := f.addSubscriber("depot", node.RoleDepot, "hub-1", channels, channels)
+		f.setGrant("author", crewChannels, channels)
+		author := f.add("author", node.RoleTablet, node.Link{Upstreams: buildURLs("depot"), Channels: crewChannels, Token: "author"})
+		waitUntilQuiescent()
+		depot.SetOnline(false)
+		hub.edit("report", "reports")
+		author.edit("report", "reports")
+		time.Sleep(time.Minute)
+		author.requireHidden("report", true)
+
+		depot.SetOnline(true)
+		time.Sleep(3 * time.Minute)
+		if refused := author.getStatus().Refused; len(refused) != 1 || refused[0].ID != "report" {
+			t.Fatalf("the author lists %v as refused, expected the report", refused)
+		}
+	})
+}

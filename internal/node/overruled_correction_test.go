@@ -1,0 +1,101 @@
+package node_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/knownbug"
+	"github.com/portmere/coppice/test/require"
+)
+
+func TestDepotUploadsItsCorrectionOfAnOverruledMove(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		f.grants["depot"] = store.Access{Name: "depot", Tier: store.TierDepot, Read: []string{"crew-1"}, WriteAll: true}
+		f.grants["tablet"] = store.Access{Name: "tablet", Read: []string{"crew-1"}, Write: []string{"crew-1", "crew-3"}}
+		hub := f.add("hub", node.RoleHub, node.Link{})
+		depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub"), Channels: []string{"crew-1"}, Token: "depot"})
+		tablet := f.add("tablet", node.RoleTablet, node.Link{Upstreams: buildURLs("hub"), Channels: []string{"crew-1"}, Token: "tablet"})
+		hub.edit("order", "crew-1")
+		waitUntilQuiescent()
+		depot.SetOnline(false)
+		depot.edit("order", "crew-2")
+		depot.edit("order", "crew-1")
+		tablet.edit("order", "crew-3")
+		waitUntilQuiescent()
+		depot.SetOnline(true)
+		waitUntilQuiescent()
+		if records := hub.getDatabase().ListPendingRecords(); len(records) != 0 {
+			t.Fatalf("the hub has the pending records %+v, expected none", records)
+		}
+		hub.requireGenerations("order", 3, 2)
+		depot.requireGenerations("order")
+	})
+}
+
+// An equalMoveFixture has an offline depot that has moved an order to crew-2 and back, and a hub on which a tablet has moved it to crew-2.
+type equalMoveFixture struct{ hub, depot *member }
+
+func newEqualMoveFixture(f *fleet) equalMoveFixture {
+	f.grants["depot"] = store.Access{Name: "depot", Tier: store.TierDepot, Read: []string{"crew-1"}, WriteAll: true}
+	f.grants["tablet"] = store.Access{Name: "tablet", Read: []string{"crew-1"}, Write: []string{"crew-1", "crew-2"}}
+	hub := f.add("hub", node.RoleHub, node.Link{})
+	depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub"), Channels: []string{"crew-1"}, Token: "depot"})
+	tablet := f.add("tablet", node.RoleTablet, node.Link{Upstreams: buildURLs("hub"), Channels: []string{"crew-1"}, Token: "tablet"})
+	hub.edit("order", "crew-1")
+	waitUntilQuiescent()
+	depot.SetOnline(false)
+	depot.edit("order", "crew-2")
+	depot.edit("order", "crew-1")
+	tablet.edit("order", "crew-2")
+	waitUntilQuiescent()
+	return equalMoveFixture{hub, depot}
+}
+
+func (f equalMoveFixture) requireChannels(t *testing.T, expected ...string) {
+	t.Helper()
+	waitUntilQuiescent()
+	if records := f.hub.getDatabase().ListPendingRecords(); len(records) != 0 {
+		t.Fatalf("the hub has the pending records %+v, expected none", records)
+	}
+	require.NoError(t, f.hub.getHandle().View("order", func(document *store.Document) error {
+		if actual := document.State.CurrentChannels(); !slices.Equal(actual, expected) {
+			t.Errorf("the current channels are %v, expected %v", actual, expected)
+		}
+		return nil
+	}))
+}
+
+func TestHubOverrulesADepotsCorrectionInAPendingRecord(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, base *fleet) {
+		f := newEqualMoveFixture(base)
+		base.mutex.Lock()
+		base.grants["forwarder"] = store.Access{Name: "forwarder", Tier: store.TierDepot, Read: []string{"crew-1"}, WriteAll: true}
+		base.mutex.Unlock()
+		base.add("forwarder", node.RoleDepot, node.Link{Upstreams: buildURLs("hub"), Channels: []string{"crew-1"}, Token: "forwarder"})
+		waitUntilQuiescent()
+		f.depot.setUpstream("forwarder")
+		f.depot.SetOnline(true)
+		f.requireChannels(t, "crew-2")
+		f.hub.requireGenerations("order", 3, 2)
+	})
+}
+
+func TestHoldersMoveHoldsBesideAnOverruledCorrection(t *testing.T) {
+	knownbug.ExpectFailure(t, 756, "the current channels are [crew-2], expected [crew-3]")
+	runFleetTest(t, func(t *testing.T, base *fleet) {
+		f := newEqualMoveFixture(base)
+		base.mutex.Lock()
+		base.grants["holder"] = store.Access{Name: "holder", Read: []string{"crew-2"}, Write: []string{"crew-2", "crew-3"}}
+		base.mutex.Unlock()
+		holder := base.add("holder", node.RoleTablet, node.Link{Upstreams: buildURLs("hub"), Channels: []string{"crew-2"}, Token: "holder"})
+		waitUntilQuiescent()
+		holder.SetOnline(false)
+		holder.edit("order", "crew-3")
+		f.depot.SetOnline(true)
+		f.requireChannels(t, "crew-2")
+		holder.SetOnline(true)
+		f.requireChannels(t, "crew-3")
+	})
+}

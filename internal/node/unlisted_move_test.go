@@ -1,0 +1,90 @@
+package node_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/require"
+)
+
+func TestMoveThroughAnUnlistedFormerHolderIsNotLost(t *testing.T) {
+	runQuarantineTest(t, func(f *quarantineFixture) {
+		f.mutex.Lock()
+		f.grants["tablet"] = store.Access{Name: "tablet", Read: []string{"crew", "other"}, Write: []string{"crew", "archive", "other"}}
+		f.mutex.Unlock()
+		f.hub.edit("order", "other")
+		f.hub.edit("order", "crew")
+		waitUntilQuiescent()
+		f.connectTablet("hub")
+		f.uploadEdits() // The link omits the granted channel other, so no sync is complete.
+		f.connectTablet("depot")
+		f.tablet.edit("order", "archive")
+		f.uploadEdits()
+		f.requireQuarantine(1)
+		f.hub.requireGenerations("order", 3)
+
+		f.connectTablet("hub")
+		f.uploadEdits()
+		f.requireQuarantine(0)
+		require.NoError(f.t, f.peer.getHandle().View("order", func(d *store.Document) error {
+			if channels := d.State.CurrentChannels(); !slices.Equal(channels, []string{"archive"}) {
+				f.t.Errorf("the order has the channels %v, expected [archive]", channels)
+			}
+			return nil
+		}))
+	})
+}
+
+func TestCreationThroughAnUnlistedDepotMergesWithAnEqualOne(t *testing.T) {
+	runQuarantineTest(t, func(f *quarantineFixture) {
+		home := f.addDisconnectedHomeDepot()
+		home.edit("report", "crew")
+		f.tablet.edit("report", "crew", f.tablet.storeAttachment([]byte("photo")))
+		f.uploadEdits()
+		f.peer.requireGenerations("report", 1)
+		home.reconnect()
+		waitUntilQuiescent()
+		f.requireQuarantine(0)
+		f.peer.requireGenerations("report", 1, 1)
+	})
+}
+
+// The depot could otherwise create an id in a crew's channel, move it, and receive the document that the crew creates later.
+func TestUnlistedDepotMovesNoCreationThatItsAuthorReads(t *testing.T) {
+	for _, isCreationUploaded := range []bool{false, true} {
+		runQuarantineTest(t, func(f *quarantineFixture) {
+			f.tablet.edit("report", "crew")
+			if isCreationUploaded {
+				f.uploadEdits()
+			}
+			f.tablet.edit("report", "archive")
+			f.uploadEdits()
+			f.requireQuarantine(1)
+			f.connectTablet("hub")
+			f.uploadEdits()
+			f.requireQuarantine(0)
+			f.peer.requireGenerations("report", 2)
+		})
+	}
+}
+
+func TestCreationAndItsCorrectionPassAnUnlistedDepotTogether(t *testing.T) {
+	runQuarantineTest(t, func(f *quarantineFixture) {
+		f.mutex.Lock()
+		f.grants["tablet"] = store.Access{Name: "tablet", Read: []string{"crew"}, Write: []string{"crew", "archive", "office"}}
+		f.mutex.Unlock()
+		f.depot.SetOnline(false)
+		f.tablet.edit("report", "office")
+		f.tablet.edit("report", "archive")
+		f.uploadEdits()
+		f.depot.reconnect()
+		f.requireQuarantine(0)
+		f.peer.requireGenerations("report", 2)
+
+		f.tablet.edit("report", "archive")
+		f.uploadEdits()
+		f.requireQuarantine(0)
+		f.peer.requireGenerations("report", 3)
+	})
+}

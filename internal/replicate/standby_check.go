@@ -1,0 +1,100 @@
+package replicate
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/portmere/coppice/internal/notify"
+	"github.com/portmere/coppice/internal/protocol"
+)
+
+const (
+	// A server gets marginRoundTrips, and at least minPingMargin, to answer a ping when its peer reports it late.
+	minPingMargin = 75 * time.Millisecond
+	// Without that report it gets unconfirmedMarginFactor times as long, and beside a slow standby slowMarginFactor times.
+	unconfirmedMarginFactor, slowMarginFactor = 2, 4
+	// The margin exceeds that which the standby's round trip justifies by at most maxRoundTripDifference.
+	maxRoundTripDifference = 100 * time.Millisecond
+	// slowPairInterval is the least time between comparisons of two servers that are both slow.
+	slowPairInterval = 2 * time.Second
+
+	slowReason = "the server reports that it is slow"
+)
+
+// compareServers follows a suspicion. It pings the session's server and the standby, and ends the session in favour
+// of a standby that answers if the server stays silent, or if only the server calls itself slow.
+func (w *watchdog) compareServers(ctx context.Context, current silence) error {
+	if current.idleInterval == 0 {
+		return w.leaveSlowServer(ctx, current)
+	}
+	slot, s := w.client.standby, w.session
+	b, startTime := slot.current.Load(), time.Now()
+	if b == nil || current.heartbeat.IsSlow && startTime.Before(w.comparisonTime) {
+		return nil
+	}
+	w.requestHeartbeat(current)
+	// The handshakes may have been measured in a storm.
+	roundTrip := s.acknowledgementTimer.Load().limitRoundTrip(w.estimateRoundTrip(current))
+	margin := max(minPingMargin, marginRoundTrips*roundTrip)
+	status, err := b.ping(ctx, protocol.StandbyPing, answerDelay+2*margin)
+	if err != nil {
+		b.isOverdue.Store(true)
+		return nil //nolint:nilerr // A late answer repeats the suspicion.
+	}
+	margin = min(margin, minPingMargin+marginRoundTrips*time.Since(startTime)+maxRoundTripDifference)
+	factor := 1
+	if status.IsSlow {
+		factor, w.comparisonTime = slowMarginFactor, startTime.Add(slowPairInterval)
+	} else if !status.IsPeerLate {
+		factor = unconfirmedMarginFactor
+	}
+	// If this process was suspended, both answers are waiting. If the standby was late too, everything may be overloaded.
+	timeout := time.After(max(time.Until(startTime.Add(time.Duration(factor)*margin)), margin/2, 2*time.Since(startTime)))
+	monitor, reason := s.connection.monitor, ""
+	for reason == "" {
+		if current = monitor.getSilence(); !current.heartbeatTime.Before(startTime) {
+			if !current.heartbeat.IsSlow || status.IsSlow {
+				return nil
+			}
+			reason = slowReason
+			break
+		}
+		select {
+		case <-monitor.heartbeats:
+		case <-timeout:
+			if monitor.getSilence().startTime.After(startTime) || s.acknowledgementTimer.Load().hasLargeUpload(s.connection.bytesWritten.Load()) {
+				return nil
+			}
+			reason = fmt.Sprintf("no answer to a ping for %v", time.Since(startTime).Round(time.Millisecond))
+		case <-ctx.Done():
+			notify.Send(slot.suspicions) // It also ends the pause that follows the session.
+			return nil
+		}
+	}
+	connection, isTaken := slot.takeConnection(b)
+	if !isTaken {
+		return nil
+	}
+	slot.recordMove()
+	s.countEvent(EventStandbyMove)
+	w.client.replacement = &dialResult{serverIndex: b.serverIndex, connection: connection}
+	return fmt.Errorf("%w: %s", errServerSilent, reason)
+}
+
+// leaveSlowServer ends a catch-up with a slow server that has a timely peer, if a server that the round has left connects.
+// It tries once in a round.
+func (w *watchdog) leaveSlowServer(ctx context.Context, current silence) error {
+	c := w.client
+	if !current.heartbeat.HasTimelyPeer || c.hasAvoidedSlowServer || w.session.getProgress().hasSettled {
+		return nil
+	}
+	c.hasAvoidedSlowServer = true
+	for dial := range c.dialer.iterateResults(ctx, c.untried, probeDial, c.Wakeups) {
+		if dial.err == nil {
+			c.replacement = &dial
+			return fmt.Errorf("%w: %s", errServerSilent, slowReason)
+		}
+	}
+	return nil
+}

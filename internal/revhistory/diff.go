@@ -1,0 +1,144 @@
+package revhistory
+
+import (
+	"slices"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/portmere/coppice/internal/fieldmerge"
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+// A ConflictState tells why a loser does not merge, or that it does.
+type ConflictState string
+
+// The values of ConflictState. The first that applies counts.
+const (
+	StateUnknownBase    ConflictState = "unknown_base"
+	StateDeleteConflict ConflictState = "delete_conflict"
+	StateChannelsDiffer ConflictState = "channels_differ"
+	StateMemberConflict ConflictState = "member_conflict"
+	StateMergeable      ConflictState = "mergeable"
+)
+
+// A DiffRow compares one live loser with the winner.
+type DiffRow struct {
+	Revision revtree.RevisionID
+	State    ConflictState
+	// Changes is empty for StateUnknownBase.
+	Changes []Change
+}
+
+// A Change is a changed value with the revision that last changed it on each side, or nil for an unchanged side.
+type Change struct {
+	fieldmerge.Change
+	WinnerEdit, LoserEdit *Edit
+}
+
+// An Edit is the revision that set a value. If the contents of its parents are unknown, it stands for all
+// revisions since the last known content, and has no author or time.
+type Edit struct {
+	Revision revtree.RevisionID
+	Provenance
+}
+
+// ListDiffRows returns a row for each live loser, in leaf order. The live leaves must have their bodies.
+func (g *Graph) ListDiffRows(conditions Conditions) (rows []DiffRow) {
+	winner := g.leaves[0]
+	winnerAncestry := g.newAncestry(g.vertices[winner.ID])
+	finder := editFinder{graph: g, lookups: make(map[*vertex]*fieldmerge.Lookup), edits: make(map[editKey]*Edit)}
+	for _, loser := range g.listLosers() {
+		row := DiffRow{Revision: loser.ID, State: StateUnknownBase}
+		if base, ok := winnerAncestry.buildBase(winnerAncestry.findBranch(g.vertices[loser.ID])); ok {
+			for _, c := range g.policy.ListChanges(base, getContent(winner), getContent(loser)) {
+				change := Change{Change: c}
+				if c.IsWinnerChanged {
+					change.WinnerEdit = finder.findEdit(g.vertices[winner.ID], c.Path, c.Winner)
+				}
+				if c.IsLoserChanged {
+					change.LoserEdit = finder.findEdit(g.vertices[loser.ID], c.Path, c.Loser)
+				}
+				row.Changes = append(row.Changes, change)
+			}
+			row.State = conditions.classifyConflict(winner, loser, row.Changes)
+		}
+		rows = append(rows, row)
+	}
+	return rows
+}
+
+func getContent(leaf *revtree.Leaf) fieldmerge.Content {
+	return fieldmerge.Content{Body: leaf.Body, Attachments: leaf.Attachments}
+}
+
+func (c Conditions) classifyConflict(winner, loser *revtree.Leaf, changes []Change) ConflictState {
+	switch {
+	case c.HasDeleteConflict:
+		return StateDeleteConflict
+	case !slices.Equal(winner.Channels, c.Channels) || !slices.Equal(loser.Channels, c.Channels):
+		return StateChannelsDiffer
+	case slices.ContainsFunc(changes, func(change Change) bool { return change.IsConflict }):
+		return StateMemberConflict
+	}
+	return StateMergeable
+}
+
+// An editFinder caches the searches of one diff.
+type editFinder struct {
+	graph *Graph
+	// lookups has nil for a revision whose content is unknown.
+	lookups     map[*vertex]*fieldmerge.Lookup
+	edits       map[editKey]*Edit
+	cachedBytes int
+}
+
+type editKey struct {
+	leaf *vertex
+	path jsontext.Pointer
+}
+
+func (f *editFinder) loadLookup(v *vertex) *fieldmerge.Lookup {
+	lookup, isCached := f.lookups[v]
+	if !isCached {
+		content, ok := f.graph.rebuildContent(v)
+		if ok {
+			lookup = new(fieldmerge.NewLookup(content))
+		}
+		if f.cachedBytes += len(content.Body); f.cachedBytes > maxCachedBytes {
+			clear(f.lookups)
+			f.cachedBytes = len(content.Body)
+		}
+		f.lookups[v] = lookup
+	}
+	return lookup
+}
+
+// findEdit follows value, which leaf has at path, through the ancestors that have it too.
+func (f *editFinder) findEdit(leaf *vertex, path jsontext.Pointer, value jsontext.Value) *Edit {
+	key := editKey{leaf, path}
+	isVisited := make(map[*vertex]bool)
+	for v := leaf; f.edits[key] == nil; {
+		isVisited[v] = true
+		edit, earlier := &Edit{v.id, v.provenance}, v
+		isExact := v.hasAllParents
+		for _, ancestor := range v.parents {
+			for f.loadLookup(ancestor) == nil && len(ancestor.parents) > 0 {
+				ancestor, isExact = ancestor.parents[0], false
+			}
+			if lookup := f.loadLookup(ancestor); lookup == nil {
+				isExact = false
+			} else if !isVisited[ancestor] && lookup.HasValue(path, value) {
+				earlier = ancestor
+				break
+			}
+		}
+		if earlier == v {
+			if !isExact {
+				edit.Author, edit.TimeMillis = "", 0
+			}
+			f.edits[key] = edit
+		}
+		v = earlier
+	}
+	return f.edits[key]
+}

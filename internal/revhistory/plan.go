@@ -1,0 +1,89 @@
+package revhistory
+
+import (
+	"slices"
+
+	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/revtree"
+)
+
+// maxEmptyMergeCount bounds consecutive empty merges. Every other automatic merge adds an edit to the ancestors
+// of its branch, so merges end when edits do, even if servers keep merging different pairs.
+const maxEmptyMergeCount = 8
+
+// Conditions are the facts about a document that its revisions do not show.
+type Conditions struct {
+	// Channels are the current channels, sorted. A merge never moves a document, so its leaves must name exactly these.
+	Channels          []string
+	HasDeleteConflict bool
+}
+
+// A Merge is the revisions of one automatic merge, which must be committed together.
+type Merge struct {
+	// Leaf is a child of Winner.
+	Leaf   revtree.Leaf
+	Winner revtree.RevisionID
+	// Tombstones has a child of each of Losers.
+	Losers     []revtree.RevisionID
+	Tombstones []revtree.Leaf
+}
+
+// PlanMerge merges into the winner every live loser that isEligible accepts and that merges with certainty,
+// in leaf order and as one revision. It returns nil if there is none, or if the result would exceed a limit.
+func (g *Graph) PlanMerge(conditions Conditions, isEligible func(loser *revtree.Leaf) bool) *Merge {
+	winner := g.leaves[0]
+	if !g.policy.AutoMerge || conditions.HasDeleteConflict || !slices.Equal(winner.Channels, conditions.Channels) ||
+		winner.Body == nil || winner.ID.Generation() >= revtree.MaxGeneration-1 {
+		return nil
+	}
+	winnerVertex := g.vertices[winner.ID]
+	merged, merger := g.newAncestry(winnerVertex), g.policy.NewMerger(getContent(winner))
+	merge, kind := &Merge{Winner: winner.ID}, EmptyMerge
+	for _, loser := range g.listLosers() {
+		if loser.Body == nil || !slices.Equal(loser.Channels, conditions.Channels) || !isEligible(loser) {
+			continue
+		}
+		b := merged.findBranch(g.vertices[loser.ID])
+		if !b.isRedundant() {
+			if base, ok := merged.buildBase(b); !ok || !merger.MergeLoser(base, getContent(loser)) {
+				continue
+			}
+			kind = AutomaticMerge
+		}
+		merged.addBranch(b)
+		merge.Losers = append(merge.Losers, loser.ID)
+	}
+	if len(merge.Losers) == 0 || kind == EmptyMerge && !winnerVertex.allowsEmptyMerge() {
+		return nil
+	}
+	content := merger.BuildContent()
+	channels, err := document.ValidateBody(content.Body)
+	if err != nil || !slices.Equal(channels, conditions.Channels) || len(content.Attachments) > document.MaxAttachmentCount {
+		return nil
+	}
+	id := MarkRevisionID(document.ComputeRevisionID(winner.ID, false, content.Body, content.Attachments), kind, merge.Losers)
+	// A stock peer that has the winner's branch skips the content of attachments with an earlier position.
+	for index, attachment := range content.Attachments {
+		if !slices.Contains(winner.Attachments, attachment) {
+			content.Attachments[index].RevisionPosition = id.Generation()
+		}
+	}
+	merge.Leaf = revtree.Leaf{ID: id, Channels: channels, Attachments: content.Attachments, Body: content.Body}
+	for _, loser := range merge.Losers {
+		merge.Tombstones = append(merge.Tombstones, BuildTombstone(loser, id))
+	}
+	return merge
+}
+
+// listLosers returns the live leaves after the winner.
+func (g *Graph) listLosers() []*revtree.Leaf {
+	return slices.DeleteFunc(slices.Clone(g.leaves[1:]), func(leaf *revtree.Leaf) bool { return leaf.Deleted })
+}
+
+// allowsEmptyMerge reports whether v is known to end fewer than maxEmptyMergeCount consecutive empty merges.
+func (v *vertex) allowsEmptyMerge() bool {
+	for count := 1; count < maxEmptyMergeCount && v.kind == EmptyMerge && len(v.parents) > 0; count++ {
+		v = v.parents[0]
+	}
+	return v.kind != EmptyMerge
+}

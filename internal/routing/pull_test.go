@@ -1,0 +1,28 @@
+package routing
+
+import (
+	"reflect"
+	"testing"
+)
+
+func TestPullFromALaggingDepotKeepsTheFinalCreation(t *testing.T) {
+	channels := []string{"c"}
+	final := Normalize(State{Assignments: []Assignment{{Channels: channels, Author: "depot", IsReadByAuthor: true, IsFinal: true, Time: 2}}})
+	provisional := Normalize(State{Assignments: []Assignment{{Channels: channels, IsReadByAuthor: true, Time: 1}}})
+	for _, isTreeCovered := range []bool{false, true} {
+		merged, displacesLocal := Pull(final, provisional, Access{WriteAll: true}, isTreeCovered, func(Revision) bool { return false })
+		if displacesLocal || !reflect.DeepEqual(merged.Assignments, final.Assignments) {
+			t.Errorf("Pull(isTreeCovered=%v) = %+v, %v, expected the assignments %+v", isTreeCovered, merged, displacesLocal, final.Assignments)
+		}
+	}
+}
+
+// The only hub has lost the document, and has it again from a depot's migrated copy.
+func TestPullOfAMigratedCopyReplacesALostFinalCreation(t *testing.T) {
+	channels := []string{"c"}
+	lost := Normalize(State{Assignments: []Assignment{{Channels: channels, IsReadByAuthor: true, IsFinal: true, Time: 1}}})
+	migrated := NewRecoveredState(channels, channels)
+	if merged, _ := Pull(lost, migrated, Access{WriteAll: true}, true, func(Revision) bool { return false }); merged.Digest() != migrated.Digest() {
+		t.Errorf("Pull = %+v, expected %+v", merged, migrated)
+	}
+}

@@ -1,0 +1,238 @@
+package shardrouter
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/portmere/coppice/internal/document"
+)
+
+// decoderGrowthFactor bounds the buffers of a jsontext.Decoder relative to its longest value.
+const decoderGrowthFactor = 5
+
+// A Response is the successful answer of one replica. A listing is read a row at a time.
+type Response struct {
+	*http.Response
+	// Members holds the members that precede the rows and, once ReadRow has returned nil, those that follow them.
+	Members map[string]jsontext.Value
+
+	source      io.Reader
+	decoder     *jsontext.Decoder
+	reservation Reservation
+	// rowBytes counts the input since the last row.
+	rowBytes          int64
+	isObject, isEnded bool
+}
+
+func newResponse(response *http.Response, reservation Reservation) *Response {
+	r := &Response{Response: response, source: response.Body, Members: map[string]jsontext.Value{}, reservation: reservation}
+	r.decoder = jsontext.NewDecoder(readerFunc(r.readBody), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+	return r
+}
+
+type readerFunc func([]byte) (int, error)
+
+func (read readerFunc) Read(buffer []byte) (int, error) { return read(buffer) }
+
+func (r *Response) readBody(buffer []byte) (int, error) {
+	if err := r.reservation.Reserve(decoderGrowthFactor * r.rowBytes); err != nil {
+		return 0, err
+	}
+	length, err := r.source.Read(buffer)
+	r.rowBytes += int64(length)
+	return length, err
+}
+
+// Close ends the request.
+func (r *Response) Close() {
+	_ = r.Body.Close() // Nothing was written to it.
+	r.reservation.Release()
+}
+
+// wrapDecodeError keeps a truncated response from being taken for a complete one.
+func wrapDecodeError(err error) error {
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return fmt.Errorf("%w: the response is truncated", ErrShardUnavailable)
+	}
+	return err
+}
+
+// Decode reads the whole response into target.
+func (r *Response) Decode(target any) error {
+	if err := json.UnmarshalDecode(r.decoder, target); err != nil {
+		return wrapDecodeError(err)
+	}
+	return r.readToEnd()
+}
+
+// readToEnd frees the connection for another request.
+func (r *Response) readToEnd() error {
+	r.isEnded = true
+	_, err := io.Copy(io.Discard, r.Body)
+	return err
+}
+
+// BeginRows reads up to the first element of the member arrayName, or of the response itself if that is empty.
+func (r *Response) BeginRows(arrayName string) error {
+	_, err := r.decoder.ReadToken()
+	if r.isObject = arrayName != ""; err == nil && r.isObject {
+		err = r.readMembers(arrayName)
+	}
+	return wrapDecodeError(err)
+}
+
+// readMembers ends after the opening bracket of arrayName, or after the end of the object.
+func (r *Response) readMembers(arrayName string) error {
+	for {
+		token, err := r.decoder.ReadToken()
+		if err != nil || token.Kind() == '}' {
+			return err
+		}
+		name := token.String()
+		if name == arrayName {
+			_, err = r.decoder.ReadToken()
+			return err
+		}
+		value, err := r.decoder.ReadValue()
+		if err != nil {
+			return err
+		}
+		r.Members[name] = value.Clone()
+	}
+}
+
+// ReadRow returns the next row, which is valid until the next call, or nil after the last.
+func (r *Response) ReadRow() (row jsontext.Value, err error) {
+	if r.isEnded {
+		return nil, nil
+	}
+	if r.rowBytes = 0; r.decoder.PeekKind() != ']' {
+		row, err = r.decoder.ReadValue()
+		return row, wrapDecodeError(err)
+	}
+	if _, err = r.decoder.ReadToken(); err == nil && r.isObject {
+		err = r.readMembers("")
+	}
+	if err != nil {
+		return nil, wrapDecodeError(err)
+	}
+	return nil, r.readToEnd()
+}
+
+// BufferRows reads the rest of the body into memory, so that the replica can end the request.
+func (r *Response) BufferRows() error {
+	rest, err := io.ReadAll(r.Body)
+	r.source = bytes.NewReader(rest)
+	return err
+}
+
+// DecodeMember decodes one of Members. An absent one leaves target unchanged.
+func (r *Response) DecodeMember(name string, target any) error {
+	if r.Members[name] == nil {
+		return nil
+	}
+	return json.Unmarshal(r.Members[name], target)
+}
+
+// SkipRows reads the remaining rows, and so completes Members.
+func (r *Response) SkipRows() error {
+	for {
+		if row, err := r.ReadRow(); row == nil {
+			return err
+		}
+	}
+}
+
+// FindMember returns the member name of row, or nil.
+func FindMember(row jsontext.Value, name string) jsontext.Value {
+	for memberName, value := range document.IterateMembers(row) {
+		if string(memberName) == name {
+			return value
+		}
+	}
+	return nil
+}
+
+// ParseRowID returns the member id of row, by which most listings are sorted.
+func ParseRowID(row jsontext.Value) ([]byte, error) {
+	return jsontext.AppendUnquote(nil, FindMember(row, "id"))
+}
+
+// BeginRows is Response.BeginRows for each response.
+func (responses Responses) BeginRows(arrayName string) (err error) {
+	for _, response := range responses {
+		if response != nil {
+			err = cmp.Or(err, response.BeginRows(arrayName))
+		}
+	}
+	return err
+}
+
+// A Window selects rows of a merged listing. Each shard must supply its first Skip+Limit.
+type Window struct {
+	Skip, Limit  int
+	IsDescending bool
+}
+
+// MergeRows visits the rows in window of responses that are each sorted by the result of parseKey.
+// hasMore tells that a response has a further row. Neither row nor key outlives visit.
+func (responses Responses) MergeRows(window Window, parseKey func(jsontext.Value) ([]byte, error), visit func(row jsontext.Value, key []byte) error) (hasMore bool, err error) {
+	rows, keys := make([]jsontext.Value, len(responses)), make([][]byte, len(responses))
+	advance := func(index int) (err error) {
+		if rows[index], err = responses[index].ReadRow(); rows[index] != nil {
+			keys[index], err = parseKey(rows[index])
+		}
+		return err
+	}
+	for index := range responses {
+		if err := advance(index); err != nil {
+			return false, err
+		}
+	}
+	for count := 0; ; count++ {
+		first := -1
+		for index, row := range rows {
+			if row != nil && (first < 0 || bytes.Compare(keys[index], keys[first]) < 0 != window.IsDescending) {
+				first = index
+			}
+		}
+		if first < 0 || count-window.Skip >= window.Limit {
+			return first >= 0, nil
+		}
+		if count >= window.Skip {
+			err = visit(rows[first], keys[first])
+		}
+		if err := cmp.Or(err, advance(first)); err != nil {
+			return false, err
+		}
+	}
+}
+
+// InterleaveRows restores the order of a request that was split: it visits the next row of each of shardIndexes.
+func (responses Responses) InterleaveRows(shardIndexes []int, visit func(row jsontext.Value) error) error {
+	for _, index := range shardIndexes {
+		row, err := responses[index].ReadRow()
+		if err == nil && row == nil {
+			err = fmt.Errorf("%w: shard %d has answered fewer rows than were requested", ErrShardUnavailable, index)
+		}
+		if err != nil {
+			return err
+		}
+		if err := visit(row); err != nil {
+			return err
+		}
+	}
+	for _, response := range responses {
+		if response != nil {
+			_ = response.SkipRows() // This only frees the connection.
+		}
+	}
+	return nil
+}

@@ -1,0 +1,208 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/portmere/coppice/internal/legacy"
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/routing"
+	"github.com/portmere/coppice/test/require"
+)
+
+// pushAlteredState pushes the document "a" of source after alter has changed a copy of it.
+func pushAlteredState(t *testing.T, source *fixture, target *Handle, alter func(*revtree.State)) error {
+	t.Helper()
+	var transfer []byte
+	require.NoError(t, source.View("a", func(d *Document) (err error) {
+		state := d.State.Clone()
+		alter(state)
+		transfer, err = revtree.AppendTransfer(nil, state, nil, revtree.TransferOptions{LoadBody: d.loadBody})
+		return err
+	}))
+	return mergeIncoming(t, target, Incoming{ID: "a", Transfer: transfer}, false).Err
+}
+
+// buildLegacyAlteration gives a state the encoding of release 0.4.0, with numbers as its reserved numbers.
+func buildLegacyAlteration(numbers map[string]uint64) func(*revtree.State) {
+	return func(state *revtree.State) {
+		state.SetRouting(routing.State{})
+		for name, number := range numbers {
+			state.RaiseReservedNumber(name, number)
+		}
+	}
+}
+
+// requireAssignment also requires that a tablet of 0.4.0 derives the same from the register.
+func (f *fixture) requireAssignment(expectedNumber uint64, expectedChannels ...string) {
+	f.t.Helper()
+	require.NoError(f.t, f.View("a", func(d *Document) error {
+		for name, state := range map[string]routing.State{"stored": d.State.Routing(), "derived": legacy.DeriveRouting(legacy.DescribeState(d.State), nil, false)} {
+			requireEqual(f.t, name+" number", state.Current().Number, expectedNumber)
+			requireEqual(f.t, name+" channels", state.Channels(), expectedChannels)
+		}
+		return nil
+	}))
+}
+
+var dispatchAccess = Access{Name: "tablet", Read: []string{"crew"}, Write: []string{"crew", "other"}}
+
+func TestMigratedMoveOfADeviceHasABoundedNumber(t *testing.T) {
+	for name, test := range map[string]struct{ claimedNumber, expectedNumber uint64 }{
+		"three moves":               {3, 3},
+		"many moves on a server":    {routing.HubStep - 1, routing.MaxMigratedStep},
+		"an unknown write on a hub": {routing.HubStep + 1, 0},
+		"the highest number":        {routing.MaxNumber, 0},
+	} {
+		for _, hasRouting := range []bool{false, true} {
+			t.Run(name, func(t *testing.T) {
+				hub := newHub(t)
+				hub.put("a", "1", "crew")
+				tablet := newSubscriber(t, hub, "crew")
+				tablet.put("a", "2", "other")
+				alter := buildLegacyAlteration(map[string]uint64{"other": 2 * test.claimedNumber})
+				if hasRouting {
+					alter = func(state *revtree.State) {
+						move := routing.Assignment{Number: test.claimedNumber, Channels: []string{"other"}, IsMigrated: true, Time: 1}
+						state.SetRouting(routing.Join(state.Routing(), routing.State{History: move.Channels, Assignments: []routing.Assignment{move}}))
+					}
+				}
+				err := pushAlteredState(t, tablet, hub.db.WithAccess(dispatchAccess), alter)
+				if test.expectedNumber == 0 {
+					require.ErrorIs(t, err, ErrForbidden)
+					hub.requireAssignment(0, "crew")
+				} else {
+					require.NoError(t, err)
+					hub.requireAssignment(test.expectedNumber, "other")
+				}
+			})
+		}
+	}
+}
+
+func TestMigratedMoveNeedsTheWriteGrantOfItsTarget(t *testing.T) {
+	hub := newHub(t)
+	hub.put("a", "1", "crew")
+	tablet := newSubscriber(t, hub, "crew")
+	tablet.put("a", "2", "other")
+	err := pushAlteredState(t, tablet, hub.db.WithAccess(buildCrewAccess("crew")), buildLegacyAlteration(map[string]uint64{"other": 2}))
+	require.ErrorIs(t, err, ErrForbidden)
+	hub.requireAssignment(0, "crew")
+}
+
+func TestFormerHolderRegainsNothingByItsRegister(t *testing.T) {
+	const aboveHubMove = 2*routing.HubStep + 2
+	for name, numbers := range map[string]map[string]uint64{
+		"a move after the hub's":      {"other": 2 * routing.HubStep, "crew": aboveHubMove},
+		"a server's move":             {"other": 2 * routing.HubStep, "crew": 2*routing.HubStep + 256},
+		"a forced number in advance":  {"crew": aboveHubMove, "\xffforced": aboveHubMove + 100},
+		"the rank of the restatement": {"crew": aboveHubMove, "\xferank/131075/other": aboveHubMove + 1},
+		"the highest register":        {"crew": revtree.MaxAssignmentNumber, "\xferank/281474976710655/crew": 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			hub := newHub(t)
+			hub.put("a", "1", "crew")
+			tablet, former := newSubscriber(t, hub, "crew"), hub.db.WithAccess(dispatchAccess)
+			hub.put("a", "secret", "other")
+			tablet.put("a", "offline", "crew")
+			if err := pushAlteredState(t, tablet, former, buildLegacyAlteration(numbers)); err != nil {
+				require.ErrorIs(t, err, ErrForbidden)
+			}
+			hub.requireAssignment(routing.HubStep, "other")
+			require.ErrorIs(t, former.View("a", nil), ErrNotFound)
+		})
+	}
+}
+
+// The first creator may write the channel "other" and not read it, and takes its document back.
+func TestCreationOfAnOldTabletDoesNotJoinAnotherCrewsDocument(t *testing.T) {
+	hub, first, second := newHub(t), newFixture(t), newFixture(t)
+	for _, channel := range []string{"other", "crew"} {
+		first.put("a", channel, channel)
+		require.NoError(t, copyDocument(t, first.Handle, hub.db.WithAccess(dispatchAccess), "a", false).Err)
+	}
+	hub.requireCurrentChannels("a", "crew")
+	second.put("a", "secret", "other")
+	require.ErrorIs(t, pushAlteredState(t, second, hub.db.WithAccess(buildCrewAccess("other")), buildLegacyAlteration(nil)), ErrForbidden)
+	requireEqual(t, "leaves", hub.getLeaves("a"), first.getLeaves("a"))
+}
+
+func TestOldTabletsOfOneCrewCreateOneDocument(t *testing.T) {
+	hub := newHub(t)
+	for _, name := range []string{"first", "second"} {
+		tablet, access := newFixture(t), buildCrewAccess("crew")
+		tablet.put("a", name, "crew")
+		access.Name = name
+		require.NoError(t, pushAlteredState(t, tablet, hub.db.WithAccess(access), buildLegacyAlteration(nil)))
+	}
+	requireEqual(t, "leaf count", len(hub.getLeaves("a")), 2)
+}
+
+// The tablet has joined a deletion with an edit, and cannot tell which of its tombstones is that deletion.
+func TestOldTabletDoesNotTurnAResolutionIntoADeletion(t *testing.T) {
+	hub := newHub(t)
+	hub.put("a", "1", "crew")
+	hub.addBranch("a", []string{"crew"}, "1-0")
+	hub.apply(Edit{ID: "a", Parent: hub.getLeaves("a")[1], Deleted: true, Body: []byte("{}")})
+	tablet := newSubscriber(t, hub, "crew")
+	tablet.put("a", "edited", "crew")
+	deletion := hub.apply(Edit{ID: "a", Parent: hub.getLeaves("a")[0], Deleted: true, Body: []byte("{}")})
+	copyDocument(t, hub.Handle, tablet.Handle, "a", true)
+	require.NoError(t, pushAlteredState(t, tablet, hub.db.WithAccess(dispatchAccess), buildLegacyAlteration(map[string]uint64{"\xffdelete": 1})))
+	require.NoError(t, hub.View("a", func(d *Document) error {
+		requireEqual(t, "Deletions", d.State.Routing().Deletions, []routing.Deletion{{Revision: deletion.RoutingRevision()}})
+		return nil
+	}))
+}
+
+// The hub has lost the document, whose history has the channel "crew" from an overruled branch.
+func TestMigratedDocumentDoesNotJoinALaterCreationInAnotherChannel(t *testing.T) {
+	hub, creator, holder := newHub(t), newFixture(t), newFixture(t)
+	creator.put("a", "created again", "crew")
+	require.NoError(t, copyDocument(t, creator.Handle, hub.db.WithAccess(buildCrewAccess("crew")), "a", false).Err)
+	copyDocument(t, creator.Handle, holder.Handle, "a", true)
+	holder.put("a", "secret", "other")
+	access := Access{Name: "holder", ReadAll: true, WriteAll: true}
+	require.ErrorIs(t, pushAlteredState(t, holder, hub.db.WithAccess(access), func(state *revtree.State) {
+		state.SetRouting(routing.Normalize(routing.State{
+			History: []string{"crew", "other"}, Assignments: []routing.Assignment{{Channels: []string{"other"}, IsFinal: true, IsMigrated: true}},
+		}))
+	}), ErrForbidden)
+	requireEqual(t, "leaves", hub.getLeaves("a"), creator.getLeaves("a"))
+}
+
+func TestMoveOfAnOldTabletFollowsEitherOfTwoServersMoves(t *testing.T) {
+	hub, depot, tablet := newHub(t), newFixture(t), newFixture(t)
+	depot.put("a", "1", "site")
+	copyDocument(t, depot.Handle, tablet.Handle, "a", true)
+	depot.put("a", "moved by a depot", "crew", "site")
+	require.NoError(t, pushAlteredState(t, depot, hub.Handle, buildLegacyAlteration(map[string]uint64{"crew": 256, "site": 256})))
+	tablet.put("a", "moved by a hub", "crew")
+	tablet.put("a", "handed over", "other")
+	require.NoError(t, pushAlteredState(t, tablet, hub.db.WithAccess(dispatchAccess), buildLegacyAlteration(map[string]uint64{"crew": 256, "other": 258})))
+	hub.requireAssignment(129, "other")
+}
+
+func TestOldTabletCarriesNoLeafOfAHubsMoveWithoutItsAssignment(t *testing.T) {
+	first, second := newHub(t), newHub(t)
+	first.put("a", "1", "site")
+	copyDocument(t, first.Handle, second.Handle, "a", false)
+	first.put("a", "moved first", "crew")
+	second.put("a", "moved second", "other")
+	tablet, access := newSubscriber(t, first, "crew"), Access{Name: "tablet", Read: []string{"crew", "site"}, Write: []string{"crew", "site"}}
+	tablet.put("a", "edited", "crew")
+	require.ErrorIs(t, pushAlteredState(t, tablet, second.db.WithAccess(access), buildLegacyAlteration(nil)), ErrForbidden)
+	copyDocument(t, first.Handle, second.Handle, "a", false)
+	require.NoError(t, pushAlteredState(t, tablet, second.db.WithAccess(access), buildLegacyAlteration(nil)))
+	requireEqual(t, "winner", second.getLeaves("a")[0], tablet.getLeaves("a")[0])
+}
+
+func TestFormerGrantAdmitsAMigratedMove(t *testing.T) {
+	hub, tablet := newHub(t), newFixture(t)
+	hub.put("a", "1", "crew")
+	copyDocument(t, hub.Handle, tablet.Handle, "a", true)
+	tablet.put("a", "2", "other")
+	buildAccess := func(channels ...string) Access { return Access{Name: "tablet", Read: channels, Write: channels} }
+	server := hub.db.WithAccess(buildAccess("other")).WithFormerAccess(func() ([]Access, error) { return []Access{buildAccess("crew", "other")}, nil })
+	require.NoError(t, pushAlteredState(t, tablet, server, buildLegacyAlteration(map[string]uint64{"other": 2})))
+	hub.requireAssignment(1, "other")
+}

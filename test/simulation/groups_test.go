@@ -1,0 +1,98 @@
+package simulation
+
+import (
+	"math/rand/v2"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/test/bubbletest"
+	"github.com/portmere/coppice/test/require"
+)
+
+// runGroupScenario starts with one tablet in crew0 at depot0. Afterwards it requires the fleet to converge, unless scenario returns false.
+func runGroupScenario(t *testing.T, scenario func(t *testing.T, f *groupFleet, hub *auth.Authenticator, tablet *authServer) (mustConverge bool)) {
+	t.Helper()
+	bubbletest.Run(t, func(t *testing.T) {
+		random := rand.New(rand.NewPCG(1, 1))
+		f := newGroupFleet(newFleet(configuration{HubCount: 1, DepotCount: 2, TabletCount: 1}, random), random)
+		defer f.stopServers()
+		if scenario(t, f, f.hubs[0].process.authenticator, f.tablets[0]) {
+			f.startServers()
+			f.waitUntilMembersFollow()
+		}
+		if f.hasFailed() {
+			t.Fatal(f.failure)
+		}
+	})
+}
+
+func TestTabletFollowsTwoMovesAfterThreeWeeksOffline(t *testing.T) {
+	runGroupScenario(t, func(t *testing.T, f *groupFleet, _ *auth.Authenticator, tablet *authServer) bool {
+		f.editDocument(tablet)
+		f.waitUntilMembersFollow()
+		tablet.process.node.SetOnline(false)
+		for range 10 {
+			f.editDocument(tablet)
+		}
+		f.moveMember(tablet.name, "crew1")
+		f.moveMember("crew1", "at-depot1")
+		for _, s := range f.servers {
+			s.losePower()
+		}
+		time.Sleep(21 * 24 * time.Hour)
+		f.startServers()
+		f.waitUntilMembersFollow()
+		for _, s := range f.servers[:3] {
+			s.requireReply(t, "", "GET /orders/_quarantine", http.StatusOK, "[]")
+		}
+		// The former grants have ended with the upload.
+		if status, reply := f.depots[1].sendRequest(tablet.link.Token, http.MethodPut, "/orders/late", `{"channels":["crew0"]}`); status != http.StatusForbidden {
+			t.Errorf("a write to the former crew: %d %s, expected 403", status, reply)
+		}
+		return true
+	})
+}
+
+func TestTabletRecoversFromAMistypedUpstream(t *testing.T) {
+	runGroupScenario(t, func(t *testing.T, f *groupFleet, hub *auth.Authenticator, tablet *authServer) bool {
+		f.depots[1].losePower()
+		group := auth.Group{Name: "at-depot0", Upstreams: []string{urlPrefix + "depot1"}, Servers: []string{"depot0"}}
+		require.NoError(t, hub.PutGroup(group))
+		f.editDocument(tablet)
+		time.Sleep(quietTime)
+		require.NoError(t, f.checkDocuments(f.hubs[0], nil))
+		group.Upstreams = []string{urlPrefix + "depot0"}
+		require.NoError(t, hub.PutGroup(group))
+		return true
+	})
+}
+
+func TestLinkKeepsTheChannelsAndUpstreamsThatItNames(t *testing.T) {
+	runGroupScenario(t, func(t *testing.T, f *groupFleet, hub *auth.Authenticator, tablet *authServer) bool {
+		tablet.link.FollowGroups, tablet.link.Channels = false, []string{"crew0"}
+		require.NoError(t, tablet.process.node.SetLink(tablet.link))
+		require.NoError(t, hub.MoveToGroups(auth.MoveRequest{Names: []string{tablet.name}, Groups: []string{"crew0", "crew1", "at-depot1"}}))
+		time.Sleep(quietTime)
+		tablet.requireReply(t, "", "GET /orders/_sync_status", http.StatusOK, `"server":"https://hub0"`)
+		tablet.requireReply(t, "", "GET /orders/_sync_status", http.StatusOK, `"unsubscribed_channels":["crew1"]`)
+		return false
+	})
+}
+
+func TestDepotThatLacksAGroupRefusesItsMembers(t *testing.T) {
+	runGroupScenario(t, func(t *testing.T, f *groupFleet, hub *auth.Authenticator, _ *authServer) bool {
+		depot := f.depots[0]
+		depot.process.node.SetOnline(false)
+		require.NoError(t, hub.PutGroup(auth.Group{Name: "visitors", Groups: []string{"crew0"}}))
+		issued, err := hub.Issue(auth.IssueRequest{Credentials: []auth.Credential{{Name: "known", Groups: []string{"crew0"}}, {Name: "visitor", Groups: []string{"visitors"}}}})
+		require.NoError(t, err)
+		depot.requireReply(t, issued[0].Token, "GET /orders", http.StatusOK, "")
+		depot.requireReply(t, issued[1].Token, "GET /orders", http.StatusUnauthorized, "is not known to this server")
+		depot.process.node.SetOnline(true)
+		time.Sleep(quietTime)
+		depot.requireReply(t, issued[1].Token, "GET /orders", http.StatusOK, "")
+		return false
+	})
+}

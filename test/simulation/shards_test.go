@@ -1,0 +1,75 @@
+package simulation
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/portmere/coppice/test/bubbletest"
+)
+
+// runShardScenario starts with one shard on hub0 and hub1, and afterwards requires the fleet to converge.
+func runShardScenario(t *testing.T, scenario func(t *testing.T, f *shardFleet)) {
+	t.Helper()
+	runConfiguredShardScenario(t, configuration{ShardCount: 1}, scenario)
+}
+
+// runConfiguredShardScenario sets the topology of c.
+func runConfiguredShardScenario(t *testing.T, c configuration, scenario func(t *testing.T, f *shardFleet)) {
+	t.Helper()
+	c.HubCount, c.HubTopology, c.DepotCount, c.TabletCount = 4, peerMesh, 2, 2
+	bubbletest.Run(t, func(t *testing.T) {
+		random := rand.New(rand.NewPCG(1, 1))
+		f := newShardFleet(newFleet(c, random), random)
+		defer f.stopServers()
+		scenario(t, f)
+		f.startServers()
+		if f.waitUntilSettled(); f.hasFailed() {
+			t.Fatal(f.failure)
+		}
+	})
+}
+
+// expectRegionsServe requires that in each region a write passes from a hub to the gateway, and from there to the other hub.
+func (f *shardFleet) expectRegionsServe(t *testing.T, idPrefix string) {
+	t.Helper()
+	for regionIndex, gateway := range f.gateways {
+		route := []*authServer{f.hubs[regionIndex], gateway, f.hubs[regionIndex+2]}
+		for index, writer := range route[:2] {
+			path := fmt.Sprintf("/%s/%s-%s", databaseName, idPrefix, writer.name)
+			if status, reply := writer.sendRequest("", http.MethodPut, path+"?w=2", `{"channels":["crew0"]}`); status != http.StatusAccepted {
+				t.Fatalf("%s answers %d %s to PUT %s, expected 202", writer.name, status, reply, path)
+			}
+			route[index+1].requireReply(t, "", "GET "+path, http.StatusOK, "crew0")
+		}
+	}
+}
+
+func TestEachRegionServesAloneAndAfterRestarts(t *testing.T) {
+	runShardScenario(t, func(t *testing.T, f *shardFleet) {
+		defer f.blockRegions(false)()
+		time.Sleep(time.Minute)
+		f.expectRegionsServe(t, "partitioned")
+		for _, s := range f.servers {
+			s.losePower()
+		}
+		f.startServers()
+		time.Sleep(2 * time.Minute)
+		f.expectRegionsServe(t, "restarted")
+	})
+}
+
+func TestJoiningReplicaConfirmsNoWrite(t *testing.T) {
+	runShardScenario(t, func(t *testing.T, f *shardFleet) {
+		f.hubs[0].losePower()
+		if status, reply := f.hubs[1].sendRequest("", http.MethodPost, "/_shards/move", `{"database":"orders","shard":0,"from":"hub0","to":"hub2"}`); status != http.StatusOK {
+			t.Fatalf("the move returned %d %s", status, reply)
+		}
+		time.Sleep(time.Minute)
+		if status, reply := f.hubs[1].sendRequest("", http.MethodPut, "/orders/order0?w=2", `{"channels":["crew0"]}`); status != http.StatusAccepted {
+			t.Errorf("a write with w=2 returned %d %s while the other region's active replica is down, expected 202", status, reply)
+		}
+	})
+}
