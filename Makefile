@@ -3,7 +3,7 @@ TEST_FLAGS ?=
 SEED_COUNT ?= 2000
 FAILED_SEEDS = test/simulation/testdata/failed_seeds
 FUZZ_TIME ?= 20000x
-RELEASES ?= 0.1.0 0.2.0 0.3.0 0.4.0
+RELEASES ?= 0.1.0 0.2.0 0.3.0 0.4.0 0.5.0
 
 .PHONY: build test test-short simulate interop test-mobile test-upgrade test-blackbox test-disk-use fuzz lint release clean
 

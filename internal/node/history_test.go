@@ -188,7 +188,7 @@ func TestTabletHasTheMergeWhenItsOnlySessionEnds(t *testing.T) {
 func TestTabletOfThePreviousReleaseSyncsAgainForTheMerge(t *testing.T) {
 	bubbletest.Run(t, func(t *testing.T) {
 		f := newHistoryFleet(t, mergePolicy, "depot")
-		f.tuning.DisabledCapabilities = protocol.CapabilityVersion5
+		f.tuning.DisabledCapabilities = protocol.CapabilityVersion6
 		old := f.addTablet("old", "crew", "hub2")
 		old.sync()
 		old.setMember("order", "result", 1)

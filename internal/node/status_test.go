@@ -314,7 +314,7 @@ func TestContinuousReplicationSurvivesRestart(t *testing.T) {
 }
 
 func TestMissingRequiredCapabilityIsFinal(t *testing.T) {
-	tunings := []replicate.Tuning{{}, {DisabledCapabilities: protocol.CapabilityVersion5 >> 1}}
+	tunings := []replicate.Tuning{{}, {DisabledCapabilities: (protocol.RequiredCapabilities + 1) >> 1}}
 	for hubIndex := range tunings {
 		bubbletest.Run(t, func(t *testing.T) {
 			f := newFleet(t)

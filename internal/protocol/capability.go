@@ -11,8 +11,10 @@ const RequiredCapabilities Capabilities = 1<<22 - 1
 
 // The bit of a capability is part of the wire format: append new ones, and never reuse one.
 const (
-	// CapabilityVersion5 announces everything that version 0.5.0 adds.
-	CapabilityVersion5 = (RequiredCapabilities + 1) << iota
+	// Release 0.5.0 announces this bit, and has the wire format and the routing of 0.4.0. Nothing may depend on it.
+	_ = (RequiredCapabilities + 1) << iota
+	// CapabilityVersion6 announces everything that version 0.6.0 adds.
+	CapabilityVersion6
 	capabilityLimit
 )
 

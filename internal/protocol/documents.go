@@ -31,7 +31,7 @@ type Document struct {
 	ID   string
 	Kind DocumentKind
 	Data []byte
-	// UnuploadedBlobs, with KindTransfer, has the SHA-256 of each attachment that no hub is known to hold. It needs CapabilityVersion5.
+	// UnuploadedBlobs, with KindTransfer, has the SHA-256 of each attachment that no hub is known to hold. It needs CapabilityVersion6.
 	UnuploadedBlobs [][32]byte
 	// Length belongs to KindOversized.
 	Length uint64
@@ -43,7 +43,7 @@ type Document struct {
 	Confirmed, Replicated bool
 	// Discarded tells that VersionVector covers states that the sender has discarded, and that the requester has one of their edits.
 	Discarded bool
-	// KeptVersionVector, with Discarded and CapabilityVersion5, is that of the state which the sender has now.
+	// KeptVersionVector, with Discarded and CapabilityVersion6, is that of the state which the sender has now.
 	KeptVersionVector revtree.VersionVector
 	// RequestsFingerprints and IsDisplaced are those of store.Removal.
 	RequestsFingerprints, IsDisplaced bool

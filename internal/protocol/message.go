@@ -198,7 +198,7 @@ type Heartbeat struct {
 	// should spread their move to another server if they lose it.
 	ReconnectMilliseconds uint64
 	// IsSlow tells that the server's disk or processors delay its work. OffersStandby, in a confirmation, tells
-	// that it has peers, with which the client may keep a Standby. Both need CapabilityVersion5.
+	// that it has peers, with which the client may keep a Standby. Both need CapabilityVersion6.
 	IsSlow, OffersStandby bool
 	// HasTimelyPeer, with IsSlow, tells that a peer of the server acknowledges its changes in time.
 	HasTimelyPeer bool

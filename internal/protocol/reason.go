@@ -50,7 +50,7 @@ var reasonCodes = []ReasonCode{
 // reasonCodeMarker precedes the code in the text field. No UTF-8 text contains it.
 const reasonCodeMarker = 0xff
 
-// transcodeReason encodes text alone if code is empty, which needs no CapabilityVersion5. Every decoded text has a code.
+// transcodeReason encodes text alone if code is empty, which needs no CapabilityVersion6. Every decoded text has a code.
 func (c *codec) transcodeReason(code *ReasonCode, text *string) {
 	field := *text
 	if *code != "" {
@@ -68,7 +68,7 @@ func (c *codec) transcodeReason(code *ReasonCode, text *string) {
 	}
 }
 
-// OmitReasonCodes returns message for a peer without CapabilityVersion5. It does not modify message.
+// OmitReasonCodes returns message for a peer without CapabilityVersion6. It does not modify message.
 func OmitReasonCodes(message Message) Message {
 	omitCodes := func(entries []Deferral) []Deferral {
 		entries = slices.Clone(entries)

@@ -12,7 +12,7 @@ type Replicas struct {
 	Excluded []string `json:"excluded,omitempty"`
 	// IsSingleCopy tells that only one hub is known to, and that no report of a second one will follow.
 	IsSingleCopy bool `json:"single_copy,omitzero"`
-	// BackupSequence, with IsSingleCopy, is Sequence for that hub's confirmed backups. In a report it needs CapabilityVersion5.
+	// BackupSequence, with IsSingleCopy, is Sequence for that hub's confirmed backups. In a report it needs CapabilityVersion6.
 	BackupSequence uint64 `json:"-"`
 }
 

@@ -4,7 +4,7 @@ import "github.com/portmere/coppice/internal/protocol"
 
 // abbreviatesPaths tells that the peer is a tablet to which fingerprints suffice for the older ancestors of a leaf.
 func (s *session) abbreviatesPaths() bool {
-	return s.peer.Role == tabletRole && s.local.Role != tabletRole && s.hasCapability(protocol.CapabilityVersion5) && !s.peer.NeedsWholeIDs && !s.database.NeedsWholeIDs()
+	return s.peer.Role == tabletRole && s.local.Role != tabletRole && s.hasCapability(protocol.CapabilityVersion6) && !s.peer.NeedsWholeIDs && !s.database.NeedsWholeIDs()
 }
 
 func (s *session) isBetweenServers() bool {

@@ -40,7 +40,7 @@ type connection struct {
 	engine   *Engine
 	blobs    *blob.Store
 	compress bool
-	// sendsReasonCodes is set once the peer has announced protocol.CapabilityVersion5.
+	// sendsReasonCodes is set once the peer has announced protocol.CapabilityVersion6.
 	sendsReasonCodes atomic.Bool
 
 	// writeLock guards buffered, the frames that are not flushed yet, which is nil if there are none.

@@ -86,7 +86,7 @@ func (s *session) startFramePrefixes() {
 	if !s.isClient || s.peer.Peer {
 		c.writeLock <- struct{}{}
 		c.localClock.origin = time.Now()
-		if s.hasCapability(protocol.CapabilityVersion5) {
+		if s.hasCapability(protocol.CapabilityVersion6) {
 			c.issueSequenceProof = s.options.IssueSequenceProof
 		}
 		<-c.writeLock

@@ -106,7 +106,7 @@ func (s *session) acceptHello(ctx context.Context, message protocol.Message, pro
 	if peer.GetCurrentEpochID() == s.local.GetCurrentEpochID()^s.filterKey {
 		return &RefusalError{Code: protocol.CloseSelfSync, Reason: fmt.Sprintf("database %q cannot sync with itself", s.database.Name())}
 	}
-	if !s.isClient && !peer.Peer && peer.Capabilities.Has(protocol.CapabilityVersion5) {
+	if !s.isClient && !peer.Peer && peer.Capabilities.Has(protocol.CapabilityVersion6) {
 		defer s.announceSlowHandshake()()
 	}
 	if err := s.expandHello(ctx, peer); err != nil {
@@ -131,12 +131,12 @@ func (s *session) acceptHello(ctx context.Context, message protocol.Message, pro
 			return err
 		}
 	}
-	if !peer.Capabilities.Has(protocol.CapabilityVersion5) {
+	if !peer.Capabilities.Has(protocol.CapabilityVersion6) {
 		s.options.Handle = s.options.Handle.WithoutRouting()
 	}
 	s.peer = peer
 	s.noteWholeIDs(peer.NeedsWholeIDs)
-	s.connection.sendsReasonCodes.Store(s.hasCapability(protocol.CapabilityVersion5))
+	s.connection.sendsReasonCodes.Store(s.hasCapability(protocol.CapabilityVersion6))
 	if handle := s.options.Handle; !s.isClient && s.sendsPendingRecords() && handle.Access().IsFull() && handle.Access().Tier == store.TierHub && s.database.Subscription() == nil {
 		s.options.Handle = handle.WithHidden()
 	}

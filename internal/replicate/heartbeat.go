@@ -177,7 +177,7 @@ func (s *session) negotiateHeartbeats() {
 	if h := &s.connection.heartbeater; !s.isClient {
 		h.update(func() {
 			h.heartbeatSchedule = heartbeatSchedule{interval: shortHeartbeatInterval, isServer: true}
-			if s.hasCapability(protocol.CapabilityVersion5) && !s.peer.Peer {
+			if s.hasCapability(protocol.CapabilityVersion6) && !s.peer.Peer {
 				h.setFlags = s.setHeartbeatFlags
 			}
 		})

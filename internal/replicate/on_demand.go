@@ -35,7 +35,7 @@ func (s *session) areAttachmentsPaused() bool {
 
 // listsUnuploadedBlobs tells whether the peer is the client of a depot, and may omit content or serve nodes that do.
 func (s *session) listsUnuploadedBlobs() bool {
-	return !s.isClient && s.local.Role == depotRole && s.hasCapability(protocol.CapabilityVersion5) && (s.peer.HasOnDemandNodes || s.peer.Role == depotRole)
+	return !s.isClient && s.local.Role == depotRole && s.hasCapability(protocol.CapabilityVersion6) && (s.peer.HasOnDemandNodes || s.peer.Role == depotRole)
 }
 
 // convertChunkFailure returns a senderError, unless an immediate retry would fail in the same way.

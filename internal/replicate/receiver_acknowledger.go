@@ -157,7 +157,7 @@ func (a *acknowledger) buildReport(storedSequence uint64, delay time.Duration) *
 	} else {
 		report.Replicas = a.limitExclusions(a.options.GetReplicas())
 	}
-	if !a.hasCapability(protocol.CapabilityVersion5) {
+	if !a.hasCapability(protocol.CapabilityVersion6) {
 		report.Replicas.BackupSequence = 0
 	}
 	a.reportTimer, a.reportDelay = nil, delay

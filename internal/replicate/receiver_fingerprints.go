@@ -12,7 +12,7 @@ const maxRetainedTransferBytes = 32 << 10
 
 // mayCloseGaps tells that the peer is a server, which keeps every fingerprint that it gets.
 func (s *session) mayCloseGaps() bool {
-	return s.peer.Role != tabletRole && s.hasCapability(protocol.CapabilityVersion5)
+	return s.peer.Role != tabletRole && s.hasCapability(protocol.CapabilityVersion6)
 }
 
 // requestFingerprints requests id again with its fingerprints. refusedTransfer may be nil.
@@ -33,7 +33,7 @@ func (q *retryQueue) needsFingerprints(id string) bool {
 }
 
 func (s *session) buildFingerprintRequest(id string, haveSet, refusedTransfer []byte) ([]byte, error) {
-	if !s.hasCapability(protocol.CapabilityVersion5) {
+	if !s.hasCapability(protocol.CapabilityVersion6) {
 		return revtree.AppendFingerprintHaveSet(nil, haveSet), nil
 	}
 	return s.options.Handle.BuildFingerprintRequest(id, haveSet, refusedTransfer)

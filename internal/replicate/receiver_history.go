@@ -26,7 +26,7 @@ type historyReceiver struct {
 
 // sendCheckpoint starts the records of another hub.
 func (h *historyReceiver) sendCheckpoint() error {
-	if !h.hasCapability(protocol.CapabilityVersion5) || !h.isBetweenHubs() || store.IsSystemDatabase(h.database.Name()) {
+	if !h.hasCapability(protocol.CapabilityVersion6) || !h.isBetweenHubs() || store.IsSystemDatabase(h.database.Name()) {
 		return nil
 	}
 	if h.policyChange = h.database.WatchHistory(); !h.database.KeepsHistory() {
@@ -136,7 +136,7 @@ func (s *session) followMergeResults(batch store.MergeBatch, results []store.Mer
 
 // announceMerges takes a mergedSequence that is durable. It returns what to tell the peer, which is 0 unless the sender will send the merges.
 func (s *session) announceMerges(sequence uint64) uint64 {
-	if !s.local.Sends || !s.hasCapability(protocol.CapabilityVersion5) || s.local.SentChannels != nil && len(s.local.SentChannels) == 0 {
+	if !s.local.Sends || !s.hasCapability(protocol.CapabilityVersion6) || s.local.SentChannels != nil && len(s.local.SentChannels) == 0 {
 		return 0
 	}
 	if s.announcedSequence.Swap(sequence) != sequence {

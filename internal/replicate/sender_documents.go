@@ -137,7 +137,7 @@ func (e *documentEncoder) convertTransfer(request *store.TransferRequest, transf
 		return protocol.Document{}, fmt.Errorf("state of %d bytes exceeds the limit of %d", len(transfer.Data), maxTransferBytes)
 	case transfer.Discarded != nil && e.canReportDiscard():
 		document := protocol.Document{Kind: protocol.KindRemoval, VersionVector: transfer.Discarded, Discarded: true}
-		if e.hasCapability(protocol.CapabilityVersion5) {
+		if e.hasCapability(protocol.CapabilityVersion6) {
 			document.KeptVersionVector = transfer.KeptVersionVector
 		}
 		return document, nil

@@ -41,7 +41,7 @@ func (s *session) isBetweenHubs() bool {
 
 // uploadsHistory is true on the link of a tablet or depot whose upstream keeps history.
 func (s *session) uploadsHistory() bool {
-	return s.local.Sends && s.peer.KeepsHistory && s.hasCapability(protocol.CapabilityVersion5) && s.sendsPendingRecords() && s.local.Role != "hub"
+	return s.local.Sends && s.peer.KeepsHistory && s.hasCapability(protocol.CapabilityVersion6) && s.sendsPendingRecords() && s.local.Role != "hub"
 }
 
 // getUploadedKey separates a depot's position in another depot, which may have this one as its own upstream.

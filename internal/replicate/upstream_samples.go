@@ -70,7 +70,7 @@ func (h *hintRegistry) findSamples(database *store.Database, loaded *upstreamSam
 
 // translateProposal returns a hint for the client of m, or 0 unless that is worth a round trip and a scan of its channels.
 func (s *session) translateProposal(m *protocol.Proposal) (hint uint64) {
-	if m == nil || !s.peer.Receives || s.peer.Resumed || s.local.Coverage != nil || !s.hasCapability(protocol.CapabilityVersion5) {
+	if m == nil || !s.peer.Receives || s.peer.Resumed || s.local.Coverage != nil || !s.hasCapability(protocol.CapabilityVersion6) {
 		return 0
 	}
 	var ownPosition uint64

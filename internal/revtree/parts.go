@@ -12,7 +12,7 @@ import (
 // A wide state is stored as a head, one part per leaf, one per body and one per
 // version vector entry, so that a change writes only the parts that it affects. The part of a leaf or
 // version vector entry ends with its change number, and the head with the sum of the version vector's keys,
-// except in releases up to 0.2.0. Since 0.5.0, LiveLeafHash follows that sum, and a lineage may follow a leaf's change number.
+// except in releases up to 0.2.0. Since 0.6.0, LiveLeafHash follows that sum, and a lineage may follow a leaf's change number.
 
 // PartWriter receives the parts of a wide state. Arguments are valid only during the call.
 type PartWriter interface {

@@ -55,7 +55,7 @@ func (d *Database) convertPendingDocument(staging Staging, senderName, id string
 	}
 	record := PendingRecord{
 		DocumentID: id, Senders: []PendingSender{{Name: senderName}},
-		Reason: "release 0.4.0 has refused the revision", IsRefused: d.isHub(),
+		Reason: "a release before 0.6.0 has refused the revision", IsRefused: d.isHub(),
 	}
 	push := new(pendingPush)
 	var revisions []string

@@ -15,7 +15,7 @@ import (
 // A format version identifies the key layout, the value encodings and the files. See docs/storage.md.
 const (
 	oldestFormatVersion = 1
-	formatVersion       = 5
+	formatVersion       = 6
 )
 
 // A migration is one pass over the documents of a database, in the order of their ids. It runs in the
@@ -40,7 +40,7 @@ const (
 // listMigrations returns every migration, in the order in which they run.
 func listMigrations() []migration {
 	return []migration{
-		{targetVersion: 5, positionKey: staleHeaderKey, migrateDocument: (*Database).rebuildStaleHeader},
+		{targetVersion: 6, positionKey: staleHeaderKey, migrateDocument: (*Database).rebuildStaleHeader},
 		{targetVersion: 4, positionKey: shortPathKey},
 	}
 }
@@ -114,7 +114,7 @@ func (d *Database) maintainOlderFormats() {
 	defer d.engine.Release()
 	d.collector.logFailure("verifying codebooks failed", d.codebooks.verifyCodebooks())
 	if d.engine.ReadOnlyCause == nil {
-		d.collector.logFailure("converting the pending revisions of release 0.4.0 failed", d.convertPendingRevisions())
+		d.collector.logFailure("converting the pending revisions of an earlier release failed", d.convertPendingRevisions())
 		d.collector.logFailure("deleting attestations failed", d.deleteAttestations())
 		d.collector.logFailure("migrating the documents of an earlier format failed", d.runMigrations())
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -38,7 +39,7 @@ func TestOpenMigratesFormatVersion1(t *testing.T) {
 	f.put("a", "text")
 	f.revertToFormatVersion1()
 	f.reopen()
-	f.requireFormat("5", true)
+	f.requireFormat("6", true)
 	requireEqual(t, "leaf count", len(f.getLeaves("a")), 1)
 }
 
@@ -76,7 +77,7 @@ func TestPowerLossDuringMigration(t *testing.T) {
 	}) {
 		t.Run(fmt.Sprint(index), func(t *testing.T) {
 			f := openFixture(t, Options{FS: disk})
-			f.requireFormat("5", true)
+			f.requireFormat("6", true)
 			f.requireIntactContent(expected)
 		})
 	}
@@ -94,14 +95,14 @@ func TestMigrationOnFullDiskResumesWithSpace(t *testing.T) {
 			disk.Free()
 			time.Sleep(time.Minute)
 			f.bindDatabase()
-			f.requireFormat("5", true)
+			f.requireFormat("6", true)
 			f.requireIntactContent(expected)
 		})
 	}
 }
 
 func TestMigrationsAreSelectedBySourceVersion(t *testing.T) {
-	for sourceVersion, isExpected := range map[string]bool{"2": true, "3": true, "4": false} {
+	for sourceVersion, isExpected := range map[string]bool{"2": true, "3": true, "4": false, "5": false} {
 		f := newFixture(t)
 		require.NoError(t, f.db.commitDurably(func(batch kv.Batch) {
 			batch.Set(layout.Catalog.AppendPrefix(nil, layout.KindMigratedVersion), []byte(sourceVersion))
@@ -112,6 +113,13 @@ func TestMigrationsAreSelectedBySourceVersion(t *testing.T) {
 			requireEqual(t, "the path migration is pending after format "+sourceVersion, isPending, isExpected)
 			return err
 		}))
+	}
+}
+
+func TestHeadersAreDerivedAgainUpToFormat5(t *testing.T) {
+	for sourceVersion, isExpected := range map[string]bool{"4": true, "5": true, "6": false} {
+		isSelected := slices.ContainsFunc(selectMigrations([]byte(sourceVersion)), func(m migration) bool { return m.positionKey == staleHeaderKey })
+		requireEqual(t, "the header migration is selected after format "+sourceVersion, isSelected, isExpected)
 	}
 }
 

@@ -67,7 +67,7 @@ func Restore(source io.Reader, options Options) (err error) {
 	if err := s.getDataDirectory().ReplaceFile(catalogFileName, sealedCatalogCopy); err != nil {
 		return kv.ClassifyError(err)
 	}
-	if !options.RestoresDetached && origin.Format < 5 {
+	if !options.RestoresDetached && origin.Format < 6 {
 		if err := s.reportOldBackup(origin.Time); err != nil {
 			return err
 		}

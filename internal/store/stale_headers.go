@@ -8,7 +8,7 @@ import (
 
 // Earlier releases derived other headers from the same states: 0.1.0 another winner among ambiguous ones, and up to
 // 0.2.0 the channels of all live leaves, and no delete conflict. 0.3.0 kept those headers until the next change.
-// None up to 0.4.0 listed a channel conflict.
+// None up to 0.5.0 listed a channel conflict.
 
 // staleHeaderKey is the migration.positionKey of the pass that rebuilds them.
 const staleHeaderKey = "stale-winner/"

@@ -10,7 +10,7 @@ import (
 
 const (
 	// number is the semantic version of this source tree.
-	number = "0.5.0"
+	number = "0.6.0"
 	// First is the only version that does not identify itself to other nodes.
 	First = "0.1.0"
 

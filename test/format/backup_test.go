@@ -1,10 +1,14 @@
 package format
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/portmere/coppice/internal/cluster"
+	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/bubbletest"
 	"github.com/portmere/coppice/test/clustertest"
 	"github.com/portmere/coppice/test/require"
 )
@@ -49,6 +53,26 @@ func TestBackupsRestoreWhole(t *testing.T) {
 		}
 		syncTablet(t, tablet)
 		checkSyncedResponses(t, directory, hub, tablet)
+	}
+}
+
+// Up to format 5, the only hub let tablets drop their edits after 30 days, whether a backup held them or not.
+func TestOldBackupRaisesTheAlarmUpToFormat5(t *testing.T) {
+	for name, expectsAlarm := range map[string]bool{"version-4": true, "version-5": true, "version-6": false} {
+		bubbletest.Run(t, func(t *testing.T) {
+			time.Sleep(time.Until(time.Date(2100, time.January, 1, 0, 0, 0, 0, time.UTC)))
+			archive, err := os.Open(filepath.Join("testdata", name, "hub.backup"))
+			require.NoError(t, err)
+			defer archive.Close()
+			options := store.Options{Directory: t.TempDir()}
+			require.NoError(t, store.Restore(archive, options))
+			s, err := store.Open(options)
+			require.NoError(t, err)
+			if damage := s.Damage(); (damage != nil) != expectsAlarm {
+				t.Errorf("damage after the restore of %s = %v, expected an alarm: %t", name, damage, expectsAlarm)
+			}
+			require.NoError(t, s.Close())
+		})
 	}
 }
 

@@ -219,7 +219,7 @@ func countPendingChanges(fixtureDirectory string) (pullCount, pushCount int64) {
 	switch name := filepath.Base(fixtureDirectory); {
 	case name < "version-4":
 		return 2, 1
-	case name == "version-4": // It has the edits of writeUnsentEdits, whose move returns as a removal.
+	case name <= "version-5": // It has the edits of writeUnsentEdits, whose move returns as a removal.
 		return 3, 1 + unsentDocumentCount
 	default: // The hub also assigns the unsent creation, and its backup lets the tablet drop two documents that it has edited.
 		return 6, 1 + unsentDocumentCount

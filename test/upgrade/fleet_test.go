@@ -52,7 +52,7 @@ func startFleet(t *testing.T) *fleet {
 }
 
 func skipUnlessReleaseSyncs(t *testing.T) {
-	if *releaseVersion != syncingVersion {
+	if !isSyncingRelease() {
 		t.Skip("the current code does not sync with", *releaseVersion)
 	}
 }

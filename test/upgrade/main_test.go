@@ -17,12 +17,14 @@ import (
 )
 
 // releaseCommits maps each version from which a node can be upgraded to its commit.
-var releaseCommits = map[string]string{"0.1.0": "d3e9d77", "0.2.0": "0583429", "0.3.0": "24e8fe3", "0.4.0": "7d896ef"}
+var releaseCommits = map[string]string{"0.1.0": "d3e9d77", "0.2.0": "0583429", "0.3.0": "24e8fe3", "0.4.0": "7d896ef", "0.5.0": "5c3bcd0d"}
 
-// syncingVersion is the only release with which the current code syncs.
-const syncingVersion = "0.4.0"
+// oldestSyncingVersion is the first release whose tablets sync with the current code.
+const oldestSyncingVersion = "0.4.0"
 
-var releaseVersion = flag.String("release", syncingVersion, "the version to run beside the current code")
+var releaseVersion = flag.String("release", "0.5.0", "the version to run beside the current code")
+
+func isSyncingRelease() bool { return *releaseVersion >= oldestSyncingVersion }
 
 var releaseBinary, currentBinary string
 

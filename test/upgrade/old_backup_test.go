@@ -20,7 +20,7 @@ touch -t 202001021200 hub.backup
 `
 
 func TestOldBackupOfTheReleaseRaisesTheAlarm(t *testing.T) {
-	if *releaseVersion == syncingVersion {
+	if isSyncingRelease() {
 		t.Skip("only a backup before 0.4.0 is dated by its modification time")
 	}
 	t.Parallel()

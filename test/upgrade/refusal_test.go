@@ -49,8 +49,8 @@ func (f *fleet) checkExchange(server, tablet *cluster.Node) {
 }
 
 func TestRefusedReleaseUploadsItsEditsOnceUpgradedInPlace(t *testing.T) {
-	if *releaseVersion == syncingVersion {
-		t.Skip("the current code syncs with", syncingVersion)
+	if isSyncingRelease() {
+		t.Skip("the current code syncs with", *releaseVersion)
 	}
 	t.Parallel()
 	const refusal = "until it is upgraded in place"

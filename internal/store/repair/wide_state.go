@@ -61,7 +61,7 @@ func BuildSalvagedState(r Reader, assembler *revtree.Assembler, salvage revtree.
 	}}
 	salvage.Digest, salvage.WasPruned = latest.Digest, options.WasPruned
 	if winner, _, err := revtree.DecodeRevisionID(latest.Winner); err == nil && latest.Flags&layout.FlagConflicted == 0 {
-		salvage.LiveLeafHash = cmp.Or(salvage.LiveLeafHash, winner.Fingerprint()) // The head is lost, or older than 0.5.0.
+		salvage.LiveLeafHash = cmp.Or(salvage.LiveLeafHash, winner.Fingerprint()) // The head is lost, or older than 0.6.0.
 	}
 	salvage.LoadBody = func(revision revtree.RevisionID) []byte {
 		body, err := r.ReadWideBody(salvage.DocumentID, revision)
