@@ -7,6 +7,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -18,7 +19,6 @@ import (
 	"os/signal"
 	"path/filepath"
 	"reflect"
-	"slices"
 	"strings"
 
 	"github.com/portmere/coppice"
@@ -26,13 +26,12 @@ import (
 
 const usage = "usage: inspector [flags] enroll | sync | jobs DATE | note ID TEXT [PHOTO...]"
 
-var errNeedsDispatcher = errors.New("a resolution could undo a reassignment or a deletion")
+var errNeedsDispatcher = errors.New("a resolution could undo a change to more than the notes")
 
 // order holds the members that this app reads. Writes keep all the others.
 type order struct {
-	Channels any      `json:"channels"`
-	Due      string   `json:"due"`
-	Notes    []string `json:"notes"`
+	Due   string   `json:"due"`
+	Notes []string `json:"notes"`
 }
 
 func main() {
@@ -171,30 +170,49 @@ func syncOrders(ctx context.Context, db *coppice.DB, output io.Writer) error {
 	return err
 }
 
-// mergeNotes resolves a conflict to the winner's body with the notes and photos of every leaf.
+// mergeNotes resolves a conflict whose leaves differ only in notes and photos, and keeps those of every leaf.
+// Without the common ancestor, any other difference may be someone's change, so it stays a conflict.
 func mergeNotes(db *coppice.DB, id string) error {
 	leaves, err := db.GetLeaves(id)
 	if err != nil {
 		return err
 	}
 	var notes []string
-	var channels any
+	var winnerMembers map[string]any
 	for index, leaf := range leaves {
 		var o order
-		if err := leaf.Decode(&o); err != nil {
-			return err
+		var members map[string]any
+		decoder := json.NewDecoder(bytes.NewReader(leaf.Body))
+		decoder.UseNumber() // As float64, different large numbers would be equal.
+		if err := errors.Join(leaf.Decode(&o), decoder.Decode(&members)); err != nil {
+			return fmt.Errorf("%w: %w", errNeedsDispatcher, err)
 		}
+		delete(members, "notes")
 		if index == 0 {
-			channels = o.Channels
+			winnerMembers = members
 		}
-		if leaf.HasDeleteConflict || !reflect.DeepEqual(o.Channels, channels) {
+		if leaf.HasDeleteConflict || leaf.HasChannelConflict || !reflect.DeepEqual(members, winnerMembers) {
 			return errNeedsDispatcher
 		}
-		notes = append(notes, slices.DeleteFunc(o.Notes, func(note string) bool { return slices.Contains(notes, note) })...)
+		notes = appendMissingNotes(notes, o.Notes)
 	}
 	body, err := replaceNotes(leaves[0], notes)
 	if err == nil {
 		_, err = db.Resolve(leaves, body)
 	}
 	return err
+}
+
+// appendMissingNotes extends merged until it has each of notes at least as often as notes does.
+func appendMissingNotes(merged, notes []string) []string {
+	unmatchedCounts := map[string]int{}
+	for _, note := range merged {
+		unmatchedCounts[note]++
+	}
+	for _, note := range notes {
+		if unmatchedCounts[note]--; unmatchedCounts[note] < 0 {
+			merged = append(merged, note)
+		}
+	}
+	return merged
 }

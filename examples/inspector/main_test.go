@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -35,5 +36,12 @@ func TestWorksOffline(t *testing.T) {
 `
 	if output.String() != expected {
 		t.Errorf("output = %q, expected %q", output.String(), expected)
+	}
+}
+
+func TestMergeKeepsARepeatedNote(t *testing.T) {
+	merged := appendMissingNotes([]string{"Arrived.", "Left."}, []string{"Arrived.", "Arrived.", "Done."})
+	if expected := []string{"Arrived.", "Left.", "Arrived.", "Done."}; !slices.Equal(merged, expected) {
+		t.Errorf("merged = %q, expected %q", merged, expected)
 	}
 }

@@ -144,20 +144,21 @@ func TestExampleAppWorksOfflineAndSyncs(t *testing.T) {
 	runApp("first", "", "sync")
 	expectText(t, runApp("first", "", "jobs", "2027-01-08"), "from first", "from second", "2 photos", "uploaded")
 
-	// The offline notes win over a reassignment and a deletion, which only the dispatcher may undo.
+	// The offline notes win over a reassignment, a cancellation and a deletion, which only the dispatcher may undo.
 	revisions := map[string]string{}
-	for _, id := range []string{"moved", "deleted"} {
+	for _, id := range []string{"moved", "cancelled", "deleted"} {
 		revisions[id] = strings.TrimSpace(runOnNode(t, hub, 0, "put", database, id, `{"channels":["crew-1"]}`))
 	}
 	runApp("first", "", "sync")
-	for _, id := range []string{"moved", "moved", "deleted"} {
+	for _, id := range []string{"moved", "moved", "cancelled", "cancelled", "deleted"} {
 		runApp("first", "", "note", id, "offline")
 	}
 	runOnNode(t, hub, 0, "put", database, "moved", `{"channels":["crew-1","crew-2"]}`, "--rev", revisions["moved"])
+	runOnNode(t, hub, 0, "put", database, "cancelled", `{"channels":["crew-1"],"status":"cancelled"}`, "--rev", revisions["cancelled"])
 	runOnNode(t, hub, 0, "delete", database, "deleted", "--rev", revisions["deleted"])
 	runApp("first", "", "sync")
 	runApp("second", "", "sync")
-	expectText(t, runOnNode(t, hub, 0, "conflicts", database), "moved\t", "deleted\t")
+	expectText(t, runOnNode(t, hub, 0, "conflicts", database), "moved\t", "cancelled\t", "deleted\t")
 }
 
 func TestPinWithoutANameCoversTheDocument(t *testing.T) {
