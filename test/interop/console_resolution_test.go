@@ -10,6 +10,7 @@ func TestConsoleResolution(t *testing.T) {
 	t.Parallel()
 	hub := startNode(t, "hub-east", "hub", func(*cluster.Node) {})
 	runJavaScriptTests(t, newCoppiceServer(hub), "console_resolution.test.js")
+	runJavaScriptTests(t, newCoppiceServer(hub), "console_rebase.test.js")
 }
 
 func TestConsoleInbox(t *testing.T) {

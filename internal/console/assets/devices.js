@@ -1,7 +1,7 @@
 import { fetchDevices } from "./api.js";
 import { createBadge, createCard, createElement, createPager, createSearch, createTable } from "./dom.js";
 import { formatCount, formatDuration } from "./format.js";
-import { formatChangedLink, removeParameter } from "./route.js";
+import { formatChangedLink, parseSkip, removeParameter } from "./route.js";
 
 /** @import {PageContext} from "./main.js" */
 
@@ -31,7 +31,7 @@ export function listDeviceStates(counts) {
  */
 export async function renderDevices({ overview, database, parameters }) {
   const { state = "", search = "" } = parameters;
-  const skip = Number(parameters.skip ?? 0);
+  const skip = parseSkip(parameters);
   const page = await fetchDevices({ database, state, search, skip });
   if (page.devices.length === 0 && skip > 0) return renderDevices({ overview, database, parameters: removeParameter(parameters, "skip") });
   const tabs = [
@@ -56,7 +56,7 @@ export async function renderDevices({ overview, database, parameters }) {
   const end = skip + rows.length;
   return [
     createElement("div", { class: "tabs" }, ...tabs),
-    createCard("Least recently seen first", createSearch("Device name", search, (value) => formatChangedLink({ search: value, skip: 0 })),
+    createCard("Least recently seen first", createSearch("Device name", search, (value) => formatChangedLink({ search: value.trim(), skip: 0 })),
       createTable(["Device", "Role", "Version", "State", "#Last contact", "#Lag", "#Set aside", "#Pending", "#Refused", "Server", "Groups"], rows, "No device matches."),
       createPager(`${formatCount(Math.min(skip + 1, end))}–${formatCount(end)} of ${formatCount(page.match_count)}`, {
         Previous: skip > 0 ? formatChangedLink({ skip: Math.max(0, skip - page.page_length) }) : undefined,

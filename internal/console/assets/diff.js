@@ -69,7 +69,7 @@ function findCommonLines(left, right) {
 }
 
 /**
- * Shows two texts side by side. Long runs of equal lines are collapsed.
+ * Shows two texts side by side. Long runs of equal lines are collapsed, and a button shows each further maxShownRowCount rows.
  * @param {string} leftText
  * @param {string} rightText
  * @returns {HTMLElement}
@@ -77,25 +77,34 @@ function findCommonLines(left, right) {
 export function createDiff(leftText, rightText) {
   const rows = alignLines(leftText.split("\n"), rightText.split("\n"));
   const grid = createElement("div", { class: "diff" });
-  let hiddenCount = 0;
-  let shownCount = 0;
-  const appendGap = () => {
-    const kind = shownCount < maxShownRowCount ? "equal lines" : "more lines, not compared here";
-    if (hiddenCount) grid.append(createElement("div", { class: "gap" }, `${formatCount(hiddenCount)} ${kind}`));
-    hiddenCount = 0;
-  };
-  for (const [index, row] of rows.entries()) {
-    const nearChange = rows.slice(Math.max(0, index - contextRowCount), index + contextRowCount + 1).some((other) => other.changed);
-    if (!nearChange || shownCount === maxShownRowCount) {
-      hiddenCount++;
-      continue;
+  const appendRows = (/** @type {number} */ start) => {
+    let hiddenCount = 0;
+    let shownCount = 0;
+    const appendGap = () => {
+      if (hiddenCount) grid.append(createElement("div", { class: "gap" }, `${formatCount(hiddenCount)} equal ${hiddenCount === 1 ? "line" : "lines"}`));
+      hiddenCount = 0;
+    };
+    for (let index = start; index < rows.length; index++) {
+      const row = rows[index];
+      if (!rows.slice(Math.max(0, index - contextRowCount), index + contextRowCount + 1).some((other) => other.changed)) {
+        hiddenCount++;
+        continue;
+      }
+      appendGap();
+      if (shownCount++ === maxShownRowCount) {
+        const click = () => {
+          grid.lastElementChild?.remove();
+          appendRows(index);
+        };
+        grid.append(createElement("button", { type: "button", class: "gap", click }, `Compare the remaining lines (${formatCount(rows.length - index)})`));
+        return;
+      }
+      grid.append(
+        createElement("div", { class: row.changed && row.left !== undefined && "left-only" }, isolateStrings(row.left ?? "")),
+        createElement("div", { class: row.changed && row.right !== undefined && "right-only" }, isolateStrings(row.right ?? "")));
     }
     appendGap();
-    shownCount++;
-    grid.append(
-      createElement("div", { class: row.changed && row.left !== undefined && "left-only" }, isolateStrings(row.left ?? "")),
-      createElement("div", { class: row.changed && row.right !== undefined && "right-only" }, isolateStrings(row.right ?? "")));
-  }
-  appendGap();
+  };
+  appendRows(0);
   return grid;
 }

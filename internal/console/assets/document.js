@@ -9,7 +9,7 @@ import { listAttachments } from "./json.js";
 import { createMergeCards } from "./merge.js";
 import { createComparisonCard, createResolutionEditor } from "./resolution.js";
 import { pinSnapshot, takeSnapshot } from "./review.js";
-import { formatChangedLink } from "./route.js";
+import { formatChangedLink, parseSkip } from "./route.js";
 import { resolveConflict } from "./submit.js";
 import { createTree } from "./tree.js";
 
@@ -27,14 +27,14 @@ export async function renderDocument({ database, parameters }) {
   const { id = "" } = parameters;
   const tree = await fetchTree(database, id);
   const [winner, ...others] = tree.leaves;
-  const skip = Math.min(Number(parameters.skip) || 0, Math.max(0, others.length - 1));
+  const skip = Math.min(parseSkip(parameters), Math.max(0, others.length - 1));
   const current = takeSnapshot(tree);
   const selected = tree.leaves.find((leaf) => leaf.rev === parameters.revision) ?? (others[skip]?.deleted === false ? others[skip] : winner);
   const version = await fetchVersion(database, id, selected.rev);
   const winnerVersion = selected === winner ? version : await fetchVersion(database, id, winner.rev);
   const comparable = selected !== winner && !selected.deleted;
   const [mergeCards, historyCards] = await Promise.all([createMergeCards(database, id, current, winnerVersion), createHistoryCards(database, id, parameters.history)]);
-  const editor = createResolutionEditor(database, id, tree);
+  const editor = createResolutionEditor(database, id, tree, [winnerVersion, version]);
   return [
     ...createInboxBar(database, id),
     editor.changes,

@@ -97,7 +97,7 @@ export function createSearch(label, value, formatTarget) {
   return createElement("form", {
     submit: (event) => {
       event.preventDefault();
-      location.hash = formatTarget(input.value.trim());
+      location.hash = formatTarget(input.value);
     },
   }, input);
 }
@@ -105,7 +105,7 @@ export function createSearch(label, value, formatTarget) {
 /**
  * Returns a listener that runs action once at a time and shows its error in output.
  * @param {HTMLElement} output
- * @param {() => Promise<void>} action
+ * @param {() => Promise<unknown>} action
  * @returns {(event: Event) => Promise<void>}
  */
 export function createActionListener(output, action) {
@@ -134,9 +134,10 @@ export function createErrorOutput() {
  * Shows a modal question. Leaving the page cancels it.
  * @param {string} text
  * @param {string[]} answers the last is the default
+ * @param {Child} [details] shown below text
  * @returns {Promise<number | undefined>} the index of the answer, or undefined if the question is cancelled
  */
-export function askQuestion(text, answers) {
+export function askQuestion(text, answers, details) {
   return new Promise((resolve) => {
     const buttons = answers.map((answer, index) => {
       const isDefault = index === answers.length - 1;
@@ -149,7 +150,7 @@ export function askQuestion(text, answers) {
         dialog.remove();
         resolve(dialog.returnValue ? Number(dialog.returnValue) : undefined);
       },
-    }, createElement("form", { method: "dialog", class: "resolution" }, createElement("p", {}, text),
+    }, createElement("form", { method: "dialog", class: "resolution" }, createElement("p", {}, text), details,
       createElement("footer", {}, createElement("button", { value: "" }, "Cancel"), ...buttons)));
     addEventListener("hashchange", () => dialog.close(""), { once: true });
     document.body.append(dialog);

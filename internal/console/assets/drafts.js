@@ -10,6 +10,7 @@
  * @property {boolean} keepsAllAttachments
  * @property {Snapshot} [reviewed] the state of the document that the operator has opened or accepted
  * @property {string} baseBody the body of revision
+ * @property {Record<string, string>} [otherBodies] the other leaves that were shown, by revision, since the server keeps no superseded body
  */
 
 // Behind a proxy, several nodes can share an origin.
@@ -41,7 +42,12 @@ export function saveDraft(database, id, draft) {
   sessionStorage.removeItem(key);
   if (!draft) return;
   drafts.set(key, draft);
-  sessionStorage.setItem(key, JSON.stringify(draft));
+  try {
+    sessionStorage.setItem(key, JSON.stringify(draft));
+  } catch {
+    // Over the quota. Without otherBodies, a rebase only asks more questions.
+    sessionStorage.setItem(key, JSON.stringify({ ...draft, otherBodies: undefined }));
+  }
 }
 
 /** @returns {void} */

@@ -13,12 +13,13 @@ const maxValueLength = 2000;
 
 /**
  * @param {string | undefined} text a JSON value
+ * @param {number} [maxLength]
  * @returns {HTMLElement}
  */
-export function createValue(text) {
+export function createValue(text, maxLength = maxValueLength) {
   if (text === undefined) return createElement("span", { class: "muted" }, "absent");
   const compact = compactJSON(text);
-  return createElement("code", {}, isolateStrings(compact.slice(0, maxValueLength)), compact.length > maxValueLength && "…");
+  return createElement("code", {}, isolateStrings(compact.slice(0, maxLength)), compact.length > maxLength && "…");
 }
 
 /**

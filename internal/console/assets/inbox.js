@@ -2,7 +2,7 @@
 
 import { fetchConflicts } from "./api.js";
 import { createActionListener, createElement, createErrorOutput } from "./dom.js";
-import { formatLink, openLink, readRoute } from "./route.js";
+import { formatLink, isDocumentOpen, openLink, readRoute } from "./route.js";
 
 /** @type {Map<string, string>} the last channel filter of each database */
 const filters = new Map();
@@ -46,7 +46,10 @@ export function createInboxBar(database, id) {
   const { inbox, channel } = readRoute().parameters;
   if (!inbox) return [];
   const errorOutput = createErrorOutput();
-  const click = createActionListener(errorOutput, async () => openLink(await findNextLink(database, id)));
+  const click = createActionListener(errorOutput, async () => {
+    const link = await findNextLink(database, id);
+    if (isDocumentOpen(database, id)) openLink(link);
+  });
   return [createElement("footer", {}, createElement("a", { href: formatInboxLink() }, channel ? `Back to the list of ${channel}` : "Back to the list"),
     createElement("button", { click }, "Next conflict")), errorOutput];
 }

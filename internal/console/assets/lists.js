@@ -44,7 +44,7 @@ export async function renderDocuments({ overview, database, parameters }) {
 export async function renderConflicts({ overview, database, parameters }) {
   const { channel = "", after } = parameters;
   const title = "Documents with more than one live leaf, or edited and deleted";
-  const search = createSearch("Channel", channel, (value) => formatLink("conflicts", { channel: value }));
+  const search = createSearch("Channel", channel, (value) => formatLink("conflicts", { channel: value.trim() }));
   let page;
   try {
     page = await fetchConflicts(database, { channel, after, limit: pageLength });

@@ -58,7 +58,7 @@ const shell = [
 // A response that arrives after a later load has started is discarded.
 let loadCount = 0;
 let refreshTimer = 0;
-// shownLink is the route of content, or "" without content.
+// shownLink is the route of content, or "" without content and while it is loaded again.
 let shownLink = "";
 let shownSubject = "";
 
@@ -78,6 +78,7 @@ function getSection() {
 async function showRoute(isRefresh = false) {
   const load = ++loadCount;
   clearTimeout(refreshTimer);
+  if (!isRefresh) shownLink = ""; // A refresh that overtakes this load must render the page.
   const route = readRoute();
   if (route.page !== "document") unpinSnapshot();
   /** @type {Overview | undefined} */
@@ -97,7 +98,7 @@ async function showRoute(isRefresh = false) {
     if (!isRefresh || route.page !== "document" || shownLink !== location.hash) rendered = await page.render({ overview, database, parameters: route.parameters });
   } catch (error) {
     if (error instanceof RequestError && (error.status === 401 || (error.status === 403 && !overview))) {
-      if (load === loadCount) showLogin(error.status === 403 ? "The console is for administrators." : "");
+      if (load === loadCount) showLogin(error.status === 403 ? "The console is for administrators." : content.isConnected ? "Your login has expired." : "");
       return;
     }
     problems.push(error instanceof Error ? error.message : String(error));
@@ -179,7 +180,8 @@ function showLogin(message) {
   name.focus();
 }
 
-logouts.addEventListener("message", endSession);
+// Nobody has chosen to discard this tab's drafts, so they stay as after an expired login.
+logouts.addEventListener("message", () => showLogin("You have logged out in another tab. Text that you typed here is kept until this tab is closed."));
 addEventListener("hashchange", () => showRoute());
 document.addEventListener("visibilitychange", refreshIfVisible);
 void showRoute();

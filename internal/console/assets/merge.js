@@ -50,7 +50,7 @@ function collectFields(winner, losers, rows) {
 function createOption(database, id, path, { version, side }) {
   const name = splitPointer(path)[1];
   const isPhoto = path.startsWith(attachmentPrefix) && side.value !== undefined && JSON.parse(side.value).content_type.startsWith("image/");
-  const value = isPhoto ? createElement("img", { src: formatAttachmentURL(database, id, version.revision, name), alt: name }) : createValue(side.value);
+  const value = isPhoto ? createElement("img", { src: formatAttachmentURL(database, id, version.revision, name), alt: name }) : createValue(side.value, Infinity);
   return createElement("span", { class: "option previews" }, value, createAuthorship(side));
 }
 

@@ -29,7 +29,7 @@ export async function renderQuarantine({ overview, database, parameters }) {
   if (record) return renderRecord(database, record, overview.role === "hub");
   const page = await fetchRecords(database, { sender, after, limit: pageLength });
   if (page.rows.length === 0 && after) return renderQuarantine({ overview, database, parameters: removeParameter(parameters, "after") });
-  return [createCard("Uploads that are not merged", createSearch("Sender", sender, (value) => formatLink("quarantine", { sender: value })),
+  return [createCard("Uploads that are not merged", createSearch("Sender", sender, (value) => formatLink("quarantine", { sender: value.trim() })),
     createTable(["Document", "Sender", "Received", "Reason"], page.rows.map((row) => [
       createElement("a", { class: "mono", href: formatLink("quarantine", { record: row.id }) }, row.document),
       formatSenders(row), new Date(row.received_at).toLocaleString(), row.reason,

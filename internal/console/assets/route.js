@@ -9,6 +9,25 @@ export function readRoute() {
 }
 
 /**
+ * @param {string} database
+ * @param {string} id
+ * @returns {boolean} whether the route is the page of that document
+ */
+export function isDocumentOpen(database, id) {
+  const { page, parameters } = readRoute();
+  return page === "document" && parameters.database === database && parameters.id === id;
+}
+
+/**
+ * @param {Route["parameters"]} parameters
+ * @returns {number} the parameter skip, or 0 unless it is a positive integer
+ */
+export function parseSkip(parameters) {
+  const skip = Number(parameters.skip);
+  return Number.isSafeInteger(skip) && skip > 0 ? skip : 0;
+}
+
+/**
  * @param {Record<string, string | number | boolean | undefined>} parameters empty values are left out
  * @returns {string}
  */

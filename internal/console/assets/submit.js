@@ -2,31 +2,32 @@
 
 import { fetchRevisionText, fetchTree, postResolution, RequestError } from "./api.js";
 import { askQuestion } from "./dom.js";
-import { saveDraft } from "./drafts.js";
+import { loadDraft, saveDraft } from "./drafts.js";
 import { formatChannels } from "./format.js";
 import { compactJSON, hasSameMembers, listAttachments, replaceMember } from "./json.js";
 import { isSameSnapshot, takeSnapshot, unpinSnapshot } from "./review.js";
-import { formatLink, openLink, readRoute } from "./route.js";
+import { formatLink, isDocumentOpen, openLink, readRoute } from "./route.js";
 
 /** @import {Draft} from "./drafts.js" */
 /** @import {Snapshot} from "./review.js" */
 /** @typedef {Pick<Draft, "revision" | "body" | "keepsAllAttachments" | "reviewed">} Resolution */
 
 /**
- * Sends a resolution and reloads the page. After a lost reply, it looks up whether the resolution was written.
+ * Sends a resolution and reloads the page, if the document is still open. After a lost reply, it looks up whether the resolution was written.
  * @param {string} database
  * @param {string} id
  * @param {Snapshot} current what the page shows
  * @param {Resolution} resolution
  * @param {() => Promise<string | undefined>} [findNextLink] returns the page to open instead
- * @returns {Promise<void>}
+ * @returns {Promise<boolean>} whether a page is being loaded
  */
 export async function resolveConflict(database, id, current, resolution, findNextLink) {
   if (!isSameSnapshot(resolution.reviewed, current)) {
     throw new Error("The document has changed, so nothing was written. Review and accept the changes at the top of the page; your text is kept.");
   }
   const body = await confirmChannels(resolution.body, current.channels);
-  if (body === undefined) return;
+  if (body === undefined) return false;
+  const draftBody = loadDraft(database, id)?.body;
   const leaves = current.hasDeleteConflict ? [...current.liveRevisions, ...current.tombstones] : current.liveRevisions;
   try {
     await postResolution(database, id, leaves, resolution.revision, compactJSON(body), resolution.keepsAllAttachments);
@@ -42,10 +43,15 @@ export async function resolveConflict(database, id, current, resolution, findNex
       throw new Error(`${cause}. The resolution may or may not have been written. Reload to see; your text is kept.`);
     }
   }
-  saveDraft(database, id, undefined);
+  // Text that was typed during the request is no part of the resolution.
+  const hasNewText = loadDraft(database, id)?.body !== draftBody;
+  if (!hasNewText) saveDraft(database, id, undefined);
+  const nextLink = hasNewText ? undefined : await findNextLink?.().catch(() => undefined);
+  if (!isDocumentOpen(database, id)) return false;
   unpinSnapshot();
   const { inbox, channel } = readRoute().parameters;
-  openLink(await findNextLink?.().catch(() => undefined) ?? formatLink("document", { id, inbox, channel }));
+  openLink(nextLink ?? formatLink("document", { id, inbox, channel }));
+  return true;
 }
 
 /**

@@ -76,6 +76,7 @@ test("a typed merge survives other leaves, a declined replacement, a reload and 
   assert.equal(await getEditor().inputValue(), typedText);
   await context.clearCookies();
   await advanceUntil(async () => assert.equal(await page.getByLabel("Password").count(), 1));
+  await waitForText("Your login has expired");
   await logIn(page);
   assert.equal(await getEditor().inputValue(), typedText);
   await clickButton("Resolve");
@@ -178,6 +179,16 @@ test("a logout clears every tab of this node, and no other node's", async () => 
   await sameNode.getByLabel("Password").waitFor();
   await otherNode.reload();
   await waitForText("hub-damaged", otherNode);
+});
+
+test("a logout in another tab keeps a typed merge", async () => {
+  await typeMerge("other-tab");
+  const otherTab = await context.newPage();
+  await otherTab.goto(`${origin}/_utils/`);
+  await otherTab.getByRole("button", { name: "Log out" }).click();
+  await waitForText("You have logged out in another tab");
+  await logIn(page);
+  assert.equal(await getEditor().inputValue(), typedText);
 });
 
 test("damage and a full disk are shown on every page", async () => {

@@ -79,9 +79,14 @@ test("an edit that arrives while other leaves are viewed must be accepted, and s
 
   await writeRevision("viewed", ["c2", "c"]);
   await clickButton("Accept changes");
+  await waitForText('"b2" in the new edit 3-b2');
+  await clickButton("Keep my value");
   await page.getByRole("listitem").getByRole("link", { name: "3-c2" }).waitFor();
   await expectRefusal("viewed", "Resolve");
-  await acceptChanges();
+  await clickButton("Accept changes");
+  await waitForText('"c2" in the new edit 3-c2');
+  await clickButton("Keep my value");
+  await page.getByRole("button", { name: "Accept changes" }).waitFor({ state: "detached" });
   await clickButton("Resolve");
   await waitForText("no conflict");
 });
@@ -319,4 +324,145 @@ test("leaving the page cancels the question about the holder", async () => {
   await page.goBack();
   await page.getByRole("dialog").waitFor({ state: "detached" });
   assert.deepEqual(await readTree("abandoned"), expected);
+});
+
+/** Clicks "Accept changes" after a reload, and gives the answers, which are pairs of a question's text and a button. */
+async function acceptWithAnswers(answers) {
+  await page.reload();
+  await clickButton("Accept changes");
+  for (const [question, button] of answers) {
+    await page.getByRole("dialog").getByText(question).waitFor();
+    await clickButton(button);
+  }
+}
+
+/** Holds the requests that match pattern until the returned function is called. */
+async function holdRequests(pattern) {
+  let release;
+  const released = new Promise((resolve) => { release = resolve; });
+  await page.route(pattern, (route) => released.then(() => route.continue()));
+  return release;
+}
+
+const takeMeter = ["The member meter is absent in your text, and 4711", "Take the new value"];
+const prunedPath = [...Array.from({ length: 1001 }, (_, index) => `n${1001 - index}`), "a"];
+const meterEdit = { by: "b", meter: 4711 };
+
+for (const [name, arrivals, answers, expectedGate] of [
+  ["a new branch", [[["c"], { by: "a", meter: 4711 }]], [["The member due", "Keep my value"], takeMeter]],
+  ["a successor of the other leaf", [[["b2", "b"], meterEdit]], [takeMeter]],
+  ["successors of both leaves", [[["a2", "a"], { by: "a", gate: 7 }], [["b2", "b"], meterEdit]], [takeMeter], 7],
+  ["two successors of the chosen leaf", [[["a3", "a"], { by: "a", gate: 7 }], [["a2", "a"], { by: "a", meter: 4711 }]], [takeMeter], 7],
+  ["a pruned and a linked successor", [[prunedPath, { by: "a", gate: 7 }], [["b2", "b"], meterEdit]], [["The member gate", "Take the new value"], takeMeter], 7],
+]) {
+  test(`a typed merge accounts for ${name}`, async () => {
+    const id = name.replaceAll(" ", "-");
+    await writeLeaves(id, ["a", "b"]);
+    await editChosenVersion(id, (body) => Object.assign(body, { due: "june" }));
+    for (const [hashes, members] of arrivals) await writeRevision(id, hashes, members);
+    await acceptWithAnswers(answers);
+    const { due, meter, gate } = await resolveAndRead(id);
+    assert.deepEqual({ due, meter, gate }, { due: "june", meter: 4711, gate: expectedGate });
+  });
+}
+
+test("the editor is locked until the accepted changes are loaded", async () => {
+  await writeLeaves("slow", ["a", "b"]);
+  await editChosenVersion("slow", (body) => Object.assign(body, { due: "june" }));
+  await writeRevision("slow", ["a2", "a"], { arrived: "NEW" });
+  await page.reload();
+  await getEditor().waitFor();
+  const release = await holdRequests("**/_tree/**");
+  const reload = page.waitForRequest("**/_tree/**");
+  await clickButton("Accept changes");
+  await reload;
+  assert.deepEqual([await getEditor().isEditable(), await page.getByRole("button", { name: "Resolve" }).isEnabled()], [false, false]);
+  release();
+  const { due, arrived } = await resolveAndRead("slow");
+  assert.deepEqual([due, arrived], ["june", "NEW"]);
+});
+
+test("a pending resolution locks the editor, and its reply keeps newer text", async () => {
+  await writeLeaves("pending", ["a", "b", "c"]);
+  await typeMerge("pending");
+  const release = await holdRequests("**/_resolve/**");
+  await clickButton("Resolve");
+  assert.equal(await getEditor().isEditable(), false);
+  await page.locator(".leaf.conflict").last().locator("circle").click();
+  await getEditor().fill('{"by": "later"}');
+  release();
+  await page.getByRole("button", { name: "Accept changes" }).waitFor();
+  assert.equal(await getEditor().inputValue(), '{"by": "later"}');
+});
+
+test("the reply to a resolution does not leave another page", async () => {
+  await writeLeaves("switched", ["a", "b"]);
+  await typeMerge("switched");
+  const release = await holdRequests("**/_resolve/**");
+  await clickButton("Resolve");
+  await openPage("documents", {});
+  const expected = page.url();
+  release();
+  await page.waitForFunction(() => globalThis.sessionStorage.length === 0);
+  assert.equal(page.url(), expected);
+});
+
+test("a question shows long values in full, and a comparison every line", async () => {
+  const notes = Array.from({ length: 8 }, (_, index) => `note ${index} ${"x".repeat(60)}`);
+  const createLines = (prefix) => Array.from({ length: 3100 }, (_, index) => `${prefix}${index}`);
+  await writeRevision("long", ["a"], { notes, lines: createLines("a") });
+  await writeRevision("long", ["b"], { notes, lines: createLines("b") });
+  await editChosenVersion("long", (body) => body.notes.push("typed note"));
+  await clickButton("Compare the remaining lines");
+  await page.locator(".diff").getByText('"a3099"').waitFor();
+  await writeRevision("long", ["a2", "a"], { notes: [...notes, "arrived note"], lines: createLines("a") });
+  await acceptWithAnswers([]);
+  assert.match(await page.getByRole("dialog").innerText(), /"typed note"\s+"arrived note"/);
+});
+
+test("a photo that no leaf has any more is not offered, and other attachments are linked", async () => {
+  await writeRevision("removed-photo", ["a"], { _attachments: { "pump.gif": createPhoto("old"), "plan.pdf": { content_type: "application/pdf", data: btoa("plan") } } });
+  await writeRevision("removed-photo", ["b"]);
+  await editChosenVersion("removed-photo", (body) => delete body._attachments["plan.pdf"]);
+  assert.match(await page.getByRole("link", { name: "plan.pdf" }).getAttribute("href"), /plan\.pdf\?rev=2-a$/);
+  await writeRevision("removed-photo", prunedPath, { by: "a" });
+  await acceptWithAnswers([]);
+  await waitForText("No leaf has the attachment of your text any more");
+  assert.deepEqual(await page.getByRole("dialog").getByRole("button").allInnerTexts(), ["Cancel", "Take the new value"]);
+  await clickButton("Take the new value");
+  assert.equal((await resolveAndRead("removed-photo"))._attachments, undefined);
+});
+
+test("a text can be saved after someone else has resolved the conflict", async () => {
+  await writeLeaves("overtaken", ["a", "b"]);
+  await editChosenVersion("overtaken", (body) => Object.assign(body, { due: "june" }));
+  await callServer("POST", "/orders/_resolve/overtaken", { leaves: ["2-a", "2-b"], keep: "2-b", doc: { channels: ["crew-1"], ...meterEdit } });
+  await acceptWithAnswers([takeMeter]);
+  await page.getByRole("button", { name: "Accept changes" }).waitFor({ state: "detached" });
+  await clickButton("Resolve");
+  await getEditor().waitFor({ state: "hidden" });
+  const { due, meter } = await callServer("GET", "/orders/overtaken");
+  assert.deepEqual([due, meter], ["june", 4711]);
+});
+
+test("accepting a leaf that has moved again says so", async () => {
+  await writeLeaves("moved-again", ["a", "b"]);
+  await typeMerge("moved-again");
+  await writeRevision("moved-again", ["a2", "a"]);
+  await page.reload();
+  await getEditor().waitFor();
+  await writeRevision("moved-again", ["a3", "a2", "a"]);
+  await clickButton("Accept changes");
+  await waitForText("The document has changed again");
+  assert.deepEqual([await getEditor().inputValue(), await getEditor().isEditable()], [typedText, true]);
+});
+
+test("a prefix may start with a space, and a negative skip is ignored", async () => {
+  await writeLeaves(" spaced", [..."abcdefghijk"]);
+  await openPage("documents", {});
+  await page.getByLabel("Id prefix").fill(" sp");
+  await page.keyboard.press("Enter");
+  await page.waitForURL(/prefix=\+sp$/);
+  await openPage("document", { id: " spaced", skip: -5 });
+  await waitForText("The winner and 1–8 of 10");
 });
