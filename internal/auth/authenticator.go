@@ -139,6 +139,31 @@ type binding struct {
 	cancel    context.CancelCauseFunc
 }
 
+// accessEndedError is the cause of a context that Bind has ended. It wraps the reason.
+type accessEndedError struct{ error }
+
+func (e accessEndedError) Unwrap() error { return e.error }
+
+var errBindingExpired = accessEndedError{ErrExpired}
+
+func (b *binding) endAccess(reason error) { b.cancel(accessEndedError{reason}) }
+
+// NewEndedBinding returns a child of parent for which CheckBinding returns reason.
+func NewEndedBinding(parent context.Context, reason error) context.Context {
+	ctx, cancel := context.WithCancelCause(parent)
+	cancel(accessEndedError{reason})
+	return ctx
+}
+
+// CheckBinding returns the reason why access has ended, if that has cancelled ctx, which is a result of Bind or derived from one.
+func CheckBinding(ctx context.Context) error {
+	if ctx.Err() == nil {
+		return nil
+	}
+	ended, _ := errors.AsType[accessEndedError](context.Cause(ctx))
+	return ended.error
+}
+
 // tokenCacheSize exceeds the number of devices in a fleet of 40,000.
 const tokenCacheSize = 1 << 16
 
@@ -242,9 +267,9 @@ func (a *Authenticator) verifyLogin(request *http.Request, name, password string
 func (a *Authenticator) Bind(parent context.Context, principal *Principal) (ctx context.Context, cancel context.CancelFunc) {
 	cancelDeadline := func() {}
 	if principal.claims != nil {
-		parent, cancelDeadline = context.WithDeadlineCause(parent, principal.claims.ExpiresAt.Time, ErrExpired)
+		parent, cancelDeadline = context.WithDeadlineCause(parent, principal.claims.ExpiresAt.Time, errBindingExpired)
 	} else if principal.login != nil {
-		parent, cancelDeadline = context.WithDeadlineCause(parent, principal.login.ExpiresAt, ErrExpired)
+		parent, cancelDeadline = context.WithDeadlineCause(parent, principal.login.ExpiresAt, errBindingExpired)
 	}
 	bound := &binding{principal: principal}
 	ctx, bound.cancel = context.WithCancelCause(parent)
@@ -253,7 +278,7 @@ func (a *Authenticator) Bind(parent context.Context, principal *Principal) (ctx 
 	a.bindingMutex.Unlock()
 	// Checked after the registration, so that no revocation falls between the two.
 	if err := a.checkPrincipal(principal); err != nil {
-		bound.cancel(err)
+		bound.endAccess(err)
 	}
 	return ctx, func() {
 		a.bindingMutex.Lock()
@@ -269,7 +294,7 @@ func (a *Authenticator) cancelInvalidBindings() {
 	defer a.bindingMutex.Unlock()
 	for bound := range a.bindings {
 		if err := a.checkPrincipal(bound.principal); err != nil {
-			bound.cancel(err)
+			bound.endAccess(err)
 		}
 	}
 }
@@ -280,7 +305,7 @@ func (a *Authenticator) EndBindings(cause error, matches func(*Principal) bool) 
 	defer a.bindingMutex.Unlock()
 	for bound := range a.bindings {
 		if matches(bound.principal) {
-			bound.cancel(cause)
+			bound.endAccess(cause)
 		}
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"github.com/portmere/coppice/internal/node/readiness"
 )
 
+var errAdmissionChanged = errors.New("the server has begun or ended a catch-up on credentials and revocations; repeat the request")
+
 // authenticateIfCurrent replaces the outcome of authenticate with 503 while the server cannot judge
 // the credential, because an old disk lacks revocations and an empty one lacks keys.
 func (e *exchange) authenticateIfCurrent(authenticate func() (*auth.Principal, error)) (*auth.Principal, error) {
@@ -48,20 +50,23 @@ func (e *exchange) isCredentialSession() bool {
 	return e.isSyncSession() && e.databaseName == auth.DatabaseName
 }
 
-// recheckAccess fails once the caller's access has ended. A slow client can make any request last for days.
-func (e *exchange) recheckAccess() error {
-	if e.principal == nil || e.route.Permission == PermissionPublic {
-		return nil
-	}
-	if err := e.server.options.Authenticator.CheckPrincipal(e.principal); err != nil {
-		return new(classifyError(e.translateAuthError(err)))
-	}
-	return nil
+// needsBinding is false for a public route whose work does not depend on the credential.
+func (e *exchange) needsBinding() bool {
+	return e.principal != nil && (e.route.Permission != PermissionPublic || e.route.Pattern == auth.StatementsPath)
 }
 
-// bindContext returns the context of a long request, which ends when the caller's access does.
-func (e *exchange) bindContext() (context.Context, context.CancelFunc) {
-	return e.bindToAccess(e.request.Context())
+// bindRequest makes the context of the request end when the caller's access does. It precedes every handler.
+func (e *exchange) bindRequest() error {
+	if !e.needsBinding() {
+		return nil
+	}
+	// The context of an in-process request is derived from a bound one.
+	if !e.isInProcess {
+		ctx, cancel := e.bindToAccess(e.request.Context())
+		e.request, e.cleanups = e.request.WithContext(ctx), append(e.cleanups, cancel)
+	}
+	e.requestContext, e.isGuarded = e.request.Context(), !e.route.changesState()
+	return e.checkBinding()
 }
 
 // bindToAccess returns a child of parent that ends when the caller's access does.
@@ -70,6 +75,27 @@ func (e *exchange) bindToAccess(parent context.Context) (context.Context, contex
 	// The node ends bound contexts when the verdict changes, which it may have since the admission.
 	if e.isAdmitted(e.principal, e.server.node.GetVerdict(auth.DatabaseName)) == e.principal.IsReadOnly {
 		cancel()
+		ctx = auth.NewEndedBinding(parent, errAdmissionChanged)
 	}
 	return ctx, cancel
+}
+
+// checkBinding returns the response to a request whose context has ended with the caller's access.
+func (e *exchange) checkBinding() error {
+	reason := auth.CheckBinding(e.request.Context())
+	if reason == nil || errors.Is(reason, auth.ErrUnauthorized) {
+		return e.translateAuthError(reason)
+	}
+	return newError(http.StatusServiceUnavailable, "service_unavailable", "%v", reason)
+}
+
+// recheckAccess is checkBinding after the server has applied every durable record. A slow client can make any request last for days.
+func (e *exchange) recheckAccess() error {
+	if !e.needsBinding() {
+		return nil
+	}
+	if err := e.server.options.Authenticator.CheckPrincipal(e.principal); err != nil && e.checkBinding() == nil {
+		return new(classifyError(e.translateAuthError(err)))
+	}
+	return e.checkBinding()
 }

@@ -360,7 +360,7 @@ func (b *bulkRequest) waitForSecondCopy(written []*bulkEntry) {
 	}
 	if len(ids) > 0 {
 		b.writer.endScheduling()
-		b.writer.server.node.WaitForSecondCopy(b.writer.request.Context(), b.writer.handle.Database(), ids)
+		b.writer.server.node.WaitForSecondCopy(b.writer.clientContext, b.writer.handle.Database(), ids)
 	}
 }
 

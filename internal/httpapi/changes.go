@@ -47,8 +47,7 @@ func (h *changesHandler) getChanges() error {
 	if options.descending {
 		feed.position = 0 // as in CouchDB, a descending feed starts at the end
 	}
-	ctx, cancel := h.bindContext()
-	defer cancel()
+	ctx := h.request.Context()
 	feed.appendStart()
 	if !feed.isLive() || h.request.Method == http.MethodHead {
 		err = feed.appendAvailableRows(ctx)
@@ -189,6 +188,8 @@ func (f *changesFeed) appendToken(sequence uint64) {
 }
 
 func (f *changesFeed) appendEnd(pendingCount uint64) {
+	// A feed whose rows have all been sent ends normally when its caller's access does.
+	f.isGuarded = f.isGuarded && len(f.buffer) > 0
 	switch f.options.mode {
 	case feedEventSource:
 		return

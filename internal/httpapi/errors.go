@@ -153,6 +153,7 @@ func (e *exchange) sendError(err error) {
 	}
 	header := e.writer.Header()
 	header.Del("Etag")
+	header.Del("Content-Encoding")
 	if coded, isCoded := errors.AsType[*codedError](err); isCoded {
 		header.Set(remote.ErrorCodeHeader, string(coded.code))
 	} else if errors.Is(err, store.ErrContentMissing) {

@@ -2,7 +2,9 @@ package httpapi
 
 import (
 	"cmp"
+	"context"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -30,6 +32,9 @@ type exchange struct {
 	scope       *shardrouter.Scope
 	isInProcess bool
 
+	// clientContext is the context of the request before bindRequest. Only a bounded wait that follows a write may use it.
+	clientContext context.Context
+
 	cleanups []func() // run after the response, such as the release of blob pins
 }
 
@@ -51,10 +56,10 @@ func bind[H any, P interface {
 }
 
 func newExchange(s *server, writer http.ResponseWriter, request *http.Request) *exchange {
-	e := &exchange{server: s}
+	e := &exchange{server: s, clientContext: request.Context()}
 	e.requestBody = requestBody{memoryReservation: memoryReservation{budget: &s.budget}, request: request, deadlines: &e.response}
 	e.initialize(writer, s.options.StallTimeout)
-	e.checkAccess = e.recheckAccess
+	e.requestContext, e.checkAccess = request.Context(), e.recheckAccess
 	if request.ContentLength != 0 {
 		// Bounds the time that net/http spends discarding a body that the route does not read.
 		e.setReadDeadline(time.Now().Add(e.stallTimeout))
@@ -73,6 +78,9 @@ func (e *exchange) dispatch() error {
 		if err := e.authorize(e.route); err != nil {
 			return err
 		}
+	}
+	if err := e.bindRequest(); err != nil {
+		return err
 	}
 	if e.server.shards != nil {
 		if isAnswered, err := e.routeToShards(); isAnswered {
@@ -109,6 +117,17 @@ func (e *exchange) openDatabase() error {
 	}
 	e.handle = database.WithAccess(e.access)
 	return nil
+}
+
+// writingPatterns lists the routes with PermissionDatabase whose POST is no query.
+var writingPatterns = []string{"/{db}", "/{db}/_bulk_docs", "/{db}/_resolve/{id}", "/{db}/_revert/{id}", "/{db}/_rollback_report"}
+
+// changesState tells that the response reports a change. It is then sent even if access has ended since, as by that change.
+func (r *Route) changesState() bool {
+	if r.Method == http.MethodPost && r.Permission == PermissionDatabase {
+		return slices.Contains(writingPatterns, r.Pattern)
+	}
+	return r.Method != http.MethodGet
 }
 
 func (e *exchange) isSyncSession() bool {

@@ -183,8 +183,7 @@ func (h *nodeHandler) getBackup() error {
 	if h.request.Method == http.MethodHead {
 		return nil
 	}
-	ctx, cancel := h.bindContext()
-	defer cancel()
+	ctx := h.request.Context()
 	h.writer.Header().Set(BackupHeader, h.server.store.BeginBackup())
 	if h.getBooleanParameter("object_references", false) {
 		holdName := h.server.store.GenerateHoldName()

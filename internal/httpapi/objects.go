@@ -11,9 +11,7 @@ const HoldHeader = "Coppice-Hold"
 
 // migrateAttachments answers when every file is moved. Closing the connection stops it.
 func (h *nodeHandler) migrateAttachments() error {
-	ctx, cancel := h.bindContext()
-	defer cancel()
-	migration, err := h.server.store.MigrateAttachments(ctx)
+	migration, err := h.server.store.MigrateAttachments(h.request.Context())
 	if err != nil {
 		return err
 	}

@@ -8,9 +8,7 @@ import (
 )
 
 func (h *syncHandler) serveAttachment() error {
-	ctx, cancel := h.bindContext()
-	defer cancel()
-	return h.server.node.ServeAttachment(ctx, &h.response, h.query, h.handle)
+	return h.server.node.ServeAttachment(h.request.Context(), &h.response, h.query, h.handle)
 }
 
 func (h *syncHandler) listPins() error {

@@ -10,9 +10,7 @@ func (h *syncHandler) exportRefused() error {
 
 // discardRefused takes the digest with which an export ends, so a client that lacks a part of the export cannot discard.
 func (h *syncHandler) discardRefused() error {
-	ctx, cancel := h.bindContext()
-	defer cancel()
-	if err := h.server.node.DiscardRefused(ctx, h.databaseName, h.documentID, h.query.Get("digest")); err != nil {
+	if err := h.server.node.DiscardRefused(h.request.Context(), h.databaseName, h.documentID, h.query.Get("digest")); err != nil {
 		return classifySyncError(err)
 	}
 	return h.sendOK(http.StatusOK)

@@ -128,9 +128,7 @@ func (h *syncHandler) postReplication() error {
 	if body.Cancel {
 		return h.cancelReplication(request.ID())
 	}
-	ctx, cancel := h.bindContext()
-	defer cancel()
-	result, err := h.server.node.Replications().Run(ctx, request)
+	result, err := h.server.node.Replications().Run(h.request.Context(), request)
 	if err != nil {
 		return classifySyncError(err)
 	}

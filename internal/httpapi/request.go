@@ -57,8 +57,6 @@ func (r *deadlineReader) Read(buffer []byte) (int, error) {
 		return 0, io.EOF
 	}
 	deadlines, start := r.body.deadlines, time.Now()
-	// This follows the end of the read deadline. A cancelled request fails by its context.
-	defer func() { _ = deadlines.acquireSlot() }()
 	deadlines.setReadDeadline(start.Add(deadlines.stallTimeout - r.windowTime))
 	deadlines.releaseSlot()
 	length, err := r.body.request.Body.Read(buffer)
@@ -78,6 +76,8 @@ func (r *deadlineReader) Read(buffer []byte) (int, error) {
 	default:
 		err = newBadRequestError("Incomplete request body: %v", err)
 	}
+	// This follows the end of the read deadline. A cancelled request fails by its context.
+	_ = deadlines.acquireSlot()
 	if refusal := deadlines.checkAccess(); refusal != nil {
 		return 0, refusal
 	}

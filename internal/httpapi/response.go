@@ -44,9 +44,12 @@ type response struct {
 	// The deadlines that are set on the connection; zero if none.
 	readDeadline, writeDeadline time.Time
 
-	// checkAccess follows each wait for the client. uncheckedBytes were written since its last call.
-	checkAccess    func() error
-	uncheckedBytes int
+	requestContext context.Context
+	// checkAccess follows each read of the request body. If isGuarded is set, it also precedes the header and each
+	// window of the response, and accessError keeps its first failure.
+	checkAccess func() error
+	isGuarded   bool
+	accessError error
 
 	status       int
 	started      bool // the header has been sent
@@ -112,10 +115,18 @@ func (r *response) flushIfFull() error {
 	if !r.isFull() {
 		return nil
 	}
-	if err := r.flush(); err != nil {
-		return err
+	return r.flush()
+}
+
+// checkGuard fails if the caller may receive no more of the response.
+func (r *response) checkGuard() error {
+	if !r.isGuarded {
+		return nil
 	}
-	return r.checkAccess()
+	if r.accessError == nil {
+		r.accessError = r.checkAccess()
+	}
+	return r.accessError
 }
 
 // flush hands the buffer to net/http, with the blobs inserted.
@@ -135,7 +146,7 @@ func (r *response) flush() error {
 
 // writeInsertion opens the blob before it writes prefix, so that a missing one can still give an error status.
 func (r *response) writeInsertion(prefix []byte, insertion blobInsertion) error {
-	reader, err := insertion.handle.FetchViewedAttachment(context.Background(), insertion.documentID, insertion.attachment)
+	reader, err := insertion.handle.FetchViewedAttachment(r.requestContext, insertion.documentID, insertion.attachment)
 	if err != nil {
 		return fmt.Errorf("open attachment %q: %w", insertion.attachment.Name, err)
 	}
@@ -184,7 +195,7 @@ func (r *response) flushToClient() error {
 func (r *response) Header() http.Header { return r.writer.Header() }
 
 func (r *response) WriteHeader(status int) {
-	if !r.started {
+	if !r.started && r.checkGuard() == nil {
 		r.status, r.started = status, true
 		r.setWriteDeadline(time.Now().Add(r.stallTimeout))
 		r.writer.WriteHeader(status)
@@ -194,18 +205,16 @@ func (r *response) WriteHeader(status int) {
 func (r *response) Write(data []byte) (int, error) {
 	r.releaseSlot()
 	defer func() { _ = r.acquireSlot() }() // A cancelled request fails at its next write.
-	r.WriteHeader(r.status)
+	if r.WriteHeader(r.status); !r.started {
+		return 0, r.accessError
+	}
 	for chunk := range slices.Chunk(data, stallWindowBytes) {
+		if err := r.checkGuard(); err != nil {
+			return 0, err
+		}
 		r.setWriteDeadline(time.Now().Add(r.stallTimeout))
 		if _, err := r.writer.Write(chunk); err != nil {
 			return 0, errClientGone
-		}
-		// A short response is completed, such as the one to a change of the caller's own password.
-		if r.uncheckedBytes += len(chunk); r.uncheckedBytes >= stallWindowBytes {
-			r.uncheckedBytes = 0
-			if err := r.checkAccess(); err != nil {
-				return 0, err
-			}
 		}
 	}
 	return len(data), nil

@@ -127,7 +127,10 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 }
 
 func (e *exchange) serve() {
-	if err := e.dispatch(); err != nil {
+	// A handler of another package may ignore a failed Write.
+	if err := cmp.Or(e.dispatch(), e.accessError); err != nil {
+		// The end of access is the cause of whatever the cancelled handler reports.
+		err, e.isGuarded = cmp.Or(e.checkBinding(), err), false
 		if err = e.convertShardError(err); !e.sendLongPollOutage(err) {
 			e.sendError(err)
 		}

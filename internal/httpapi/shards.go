@@ -148,9 +148,7 @@ func (e *exchange) routeToShards() (isAnswered bool, _ error) {
 		e.storedName = target.QualifyName(logicalName)
 		return false, nil
 	}
-	ctx, cancel := e.bindContext()
-	defer cancel()
-	h := &shardedHandler{handler{e}, router, ctx}
+	h := &shardedHandler{handler{e}, router, e.request.Context()}
 	if serve == nil {
 		return true, h.forwardRequest(target, e.route.Pattern == localPattern)
 	} else if err := e.parseInput(); err != nil {

@@ -56,9 +56,7 @@ type syncResponse struct {
 
 // postSync runs one sync over the database's link. A failure also reports the progress that was made.
 func (h *syncHandler) postSync() error {
-	ctx, cancel := h.bindContext()
-	defer cancel()
-	result, err := h.server.node.Sync(ctx, h.databaseName, nil)
+	result, err := h.server.node.Sync(h.request.Context(), h.databaseName, nil)
 	if err != nil {
 		failure := classifySyncError(err)
 		return h.sendJSON(failure.status, syncResponse{Result: result, Error: failure.kind, Reason: failure.reason})
