@@ -47,13 +47,6 @@ func (t *transaction) applyRemoval(c *change, removal *Removal, origin uint64, r
 	if covers && removal.Confirmed && !c.mustRetain(removal) {
 		result.Changed, result.Dropped, result.HasDroppedUpload = true, true, !c.isPulledOnly()
 		t.storeRemoval(c, removal, origin)
-		if len(removal.Channels) == 0 {
-			// The upstream may have echoed only this state, and a client may still hold one that this node forwarded earlier.
-			marker := t.database.refetches.find(c.id)
-			if c.evictedVersion = c.evictedVersion.Union(marker.dropped); marker.isPending && !c.evictedVersion.Dominates(marker.announced) {
-				c.refetch.action = refetchKeep
-			}
-		}
 		return nil
 	}
 	if marker := t.database.refetches.find(c.id); !covers && marker.retainedAt != 0 && !marker.isPending && !c.isModified &&
@@ -87,8 +80,7 @@ func (t *transaction) applyRemoval(c *change, removal *Removal, origin uint64, r
 // updateStub records removal in an eviction marker or a corrupt record, for this node's clients. A document that
 // the node has never held leaves no record, except after QueryRemovals or requestRemoval.
 func (t *transaction) updateStub(c *change, removal *Removal, origin uint64) (isChanged bool) {
-	announced := t.database.refetches.find(c.id).announced
-	switch isForwarded := len(announced) > 0; {
+	switch isForwarded := len(t.database.refetches.find(c.id).announced) > 0; {
 	case len(removal.VersionVector) == 0:
 	case !c.previous.Exists() && isForwarded && !removal.Confirmed:
 	case !c.previous.Exists() && removal.Confirmed && (isForwarded || len(removal.Channels) > 0 && t.database.refetches.queries.hasQuery(c.id)):
@@ -97,10 +89,7 @@ func (t *transaction) updateStub(c *change, removal *Removal, origin uint64) (is
 	case !c.previous.Exists():
 		c.refetch.action = refetchClear
 	case c.loadError == nil && c.evictedVersion.Dominates(removal.VersionVector):
-		// An old removal does not answer for an edit that this node has forwarded since.
-		if c.evictedVersion.Dominates(announced) {
-			c.refetch.action = refetchClear
-		}
+		t.updateRemovalRequest(c)
 	case removal.Confirmed:
 		t.storeRemoval(c, removal, origin)
 		return true
@@ -113,9 +102,23 @@ func (t *transaction) updateStub(c *change, removal *Removal, origin uint64) (is
 // storeRemoval replaces c with an eviction marker that passes the confirmed removal on.
 func (t *transaction) storeRemoval(c *change, removal *Removal, origin uint64) {
 	c.isEvictedVersionReplicated = !removal.IsSingleCopy && (c.isEvictedVersionReplicated || removal.VersionVector.Dominates(c.evictedVersion))
-	c.evictedVersion, c.refetch.action = c.evictedVersion.Union(removal.VersionVector), refetchClear
+	c.evictedVersion = c.evictedVersion.Union(removal.VersionVector)
+	if len(removal.Channels) == 0 {
+		// The upstream may have echoed only this state, and a client may still hold one that this node forwarded earlier.
+		c.evictedVersion = c.evictedVersion.Union(t.database.refetches.find(c.id).dropped)
+	}
+	t.updateRemovalRequest(c)
 	t.replaceWithEvictionMarker(c)
 	c.origin, c.removedHistory = origin, sortChannels(removal.Channels)
+}
+
+// updateRemovalRequest ends the request for the eviction marker c once that covers every announced edit. No feed brings
+// a later removal to a node that has dropped the document, and the author of a forwarded edit needs one to drop it too.
+func (t *transaction) updateRemovalRequest(c *change) {
+	c.refetch.action = refetchClear
+	if marker := t.database.refetches.find(c.id); marker.isPending && !c.evictedVersion.Dominates(marker.announced) {
+		c.refetch.action = refetchMark
+	}
 }
 
 // replaceWithEvictionMarker deletes the state of c, if it has one.

@@ -158,3 +158,39 @@ func TestInflatedCounterInARemovalDoesNotLoseALaterEdit(t *testing.T) {
 	copyDocument(t, hub.Handle, depot.Handle, "a", true)
 	requireEqual(t, "leaves after the return", depot.getLeaves("a"), hub.getLeaves("a"))
 }
+
+func TestOldRemovalKeepsTheRequestForAForwardedEdit(t *testing.T) {
+	for _, stage := range []string{"hidden", "dropped", "never held"} {
+		t.Run(stage, func(t *testing.T) {
+			hub, depot := newHub(t), newFixture(t)
+			hub.put("a", "1", "crew")
+			require.NoError(t, depot.db.SetSubscription([]string{"crew"}))
+			tablet := newSubscriber(t, hub, "crew")
+			tablet.put("a", "late", "crew")
+			if stage != "never held" {
+				copyDocument(t, hub.Handle, depot.Handle, "a", true)
+			}
+			hub.put("a", "2", "other")
+			if stage == "hidden" {
+				hideDocument(t, hub, depot)
+			} else {
+				sendRemoval(t, hub.Handle, depot, true)
+			}
+			hub.put("a", "3", "other")
+			oldRemoval := &Removal{VersionVector: hub.getVersionVector("a"), Channels: []string{"crew"}, Confirmed: true}
+
+			record := PendingRecord{ID: "record", DocumentID: "a"}
+			push := &pendingPush{Transfer: readTransfer(t, tablet.Handle, TransferRequest{ID: "a"}, nil).Data}
+			require.NoError(t, depot.db.storeRecord(&record, push))
+			require.NoError(t, depot.db.WaitUntilDurable())
+			require.NoError(t, depot.db.requestRemoval(&record))
+			require.NoError(t, mergeIncoming(t, depot.Handle, Incoming{ID: "a", Removal: oldRemoval}, true).Err)
+			depot.requireRefetches("a")
+
+			copyDocument(t, tablet.Handle, hub.Handle, "a", false)
+			sendRemoval(t, hub.Handle, depot, true)
+			depot.requireRefetches()
+			requireEqual(t, "Dropped on the tablet", sendRemoval(t, depot.Handle, tablet, false).Dropped, true)
+		})
+	}
+}
