@@ -2,6 +2,7 @@ GO ?= go
 TEST_FLAGS ?=
 SEED_COUNT ?= 2000
 FAILED_SEEDS = test/simulation/testdata/failed_seeds
+SPLIT_PACKAGES = ./internal/node ./internal/store ./test/simulation
 FUZZ_TIME ?= 20000x
 RELEASES ?= 0.1.0 0.2.0 0.3.0 0.4.0 0.5.0
 
@@ -12,12 +13,13 @@ build:
 	CGO_ENABLED=0 $(GO) build -trimpath -o coppice ./cmd/coppice
 
 # Needs only Go and make. Example: make test TEST_FLAGS=-race
-# Under the race detector a test of internal/node has one processor, so that package runs in several processes.
+# Every package runs, also after a failure.
 test:
-	$(GO) test -timeout 30m $(TEST_FLAGS) $$($(GO) list ./... | grep -v '/internal/node$$')
-	tests=$$($(GO) test $(TEST_FLAGS) -list . ./internal/node) && echo "$$tests" | grep -v '^ok' | xargs -n 6 | tr ' ' '|' | \
-		xargs -P 16 -I{} $(GO) test -timeout 30m $(TEST_FLAGS) -run '^({})$$' ./internal/node
-	$(GO) test -C examples/inspector $(TEST_FLAGS) ./...
+	@status=0; \
+	$(GO) test -timeout 30m $(TEST_FLAGS) $$($(GO) list ./... | grep -vxF "$$($(GO) list $(SPLIT_PACKAGES))") || status=1; \
+	$(GO) test -timeout 30m $(TEST_FLAGS) -exec "'$(CURDIR)/test/split-tests'" $(SPLIT_PACKAGES) || status=1; \
+	$(GO) test -C examples/inspector $(TEST_FLAGS) ./... || status=1; \
+	exit $$status
 
 # Runs the unit tests, without the fleets of internal/node and the tests that test/slow_tests.txt lists.
 test-short:

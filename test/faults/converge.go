@@ -47,20 +47,29 @@ func (c *caller) checkHoldsNoShard(ctx context.Context) error {
 }
 
 // SyncFleet runs a successful sync on every node, from the tablets to the hubs. Afterwards the fleet
-// tolerates another disk loss.
+// tolerates another disk loss. An error lists each node's duration, and the last failure that ctx did not cause.
 func (l *Load) SyncFleet(ctx context.Context) error {
+	var summaries []string
 	for _, admin := range slices.Backward(l.admins) {
 		var refusedSince map[string]history.Time
+		var lastFailure error
+		startTime, attemptCount := time.Now(), 0
 		err := cluster.WaitUntil(ctx, func() error {
+			attemptCount++
 			err := admin.runSync(ctx)
 			if err != nil {
+				if ctx.Err() == nil {
+					lastFailure = err
+				}
 				l.releaseLostMoves(ctx)
 				refusedSince = admin.recordRefusals(ctx, refusedSince)
 			}
 			return err
 		})
+		summaries = append(summaries, fmt.Sprintf("%s: %v, %d attempts, last failure: %v",
+			admin.node.Name, time.Since(startTime).Round(time.Millisecond), attemptCount, lastFailure))
 		if err != nil {
-			return err
+			return fmt.Errorf("%w\n%s", err, strings.Join(summaries, "\n"))
 		}
 	}
 	return nil
