@@ -13,6 +13,8 @@ The error of a cancelled handler is replaced by the reason: 401, or 503 if the c
 Three exceptions are deliberate. A stored write gets its result, because a 401 would tell the client that nothing was stored. Its wait for a second copy is not cut short, because a change of groups
 also ends the binding. An idle feed ends with its last sequence, as before.
 
+**A failed first version** checked before the header and again before the first window. Seed 9 of the `-authentication` simulation revoked a token between the two, and got a header without a body.
+
 **Cost.** Each authenticated request registers a binding and a deadline.
 
 **Tests.** `TestEndOfAccessCancelsEveryRoute` and `TestNoQueryAnswersAfterTheEndOfAccess` take every route of the router through ten ends of access.

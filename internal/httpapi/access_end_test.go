@@ -178,3 +178,22 @@ func TestAdminGetsTheResultOfItsOwnRemoval(t *testing.T) {
 		expectEqual(t, "status", recorder.Code, expectedStatus)
 	}
 }
+
+type headerObserver struct {
+	*httptest.ResponseRecorder
+	onHeader func()
+}
+
+func (o headerObserver) WriteHeader(status int) {
+	o.ResponseRecorder.WriteHeader(status)
+	o.onHeader()
+}
+
+func TestShortResponseIsCompleteOnceItsHeaderIsSent(t *testing.T) {
+	t.Parallel()
+	f := newAccessFixture(t, false)
+	request, recorder := httptest.NewRequest(http.MethodGet, "/_all_dbs", nil), httptest.NewRecorder()
+	request.Header = f.header
+	f.server.ServeHTTP(headerObserver{recorder, func() { require.NoError(t, f.Revoke("caller", false)) }}, request)
+	expectEqual(t, "body", recorder.Body.String(), "[\"db\"]\n")
+}

@@ -205,13 +205,16 @@ func (r *response) WriteHeader(status int) {
 func (r *response) Write(data []byte) (int, error) {
 	r.releaseSlot()
 	defer func() { _ = r.acquireSlot() }() // A cancelled request fails at its next write.
+	// One check covers the header and the first window, so a short response is either refused or complete.
+	isChecked := !r.started
 	if r.WriteHeader(r.status); !r.started {
 		return 0, r.accessError
 	}
 	for chunk := range slices.Chunk(data, stallWindowBytes) {
-		if err := r.checkGuard(); err != nil {
-			return 0, err
+		if !isChecked && r.checkGuard() != nil {
+			return 0, r.accessError
 		}
+		isChecked = false
 		r.setWriteDeadline(time.Now().Add(r.stallTimeout))
 		if _, err := r.writer.Write(chunk); err != nil {
 			return 0, errClientGone
