@@ -9,6 +9,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -88,6 +89,11 @@ func (m *Manager) addContinuousReplication(ctx context.Context, request Request)
 
 // storeReplication deletes the request if encoded is nil, and writes others atomically with it. It requires configurationMutex.
 func (m *Manager) storeReplication(id string, encoded []byte, others ...store.MetadataEntry) error {
+	for _, key := range m.storedKeys[id] {
+		if key != replicationPrefix+id {
+			others = append(others, store.MetadataEntry{Key: key})
+		}
+	}
 	return m.putMetadata(append(others, store.MetadataEntry{Key: replicationPrefix + id, Value: encoded})...)
 }
 
@@ -111,18 +117,24 @@ func (m *Manager) Resume() error {
 	if err := m.resumePendingMarkers(database); err != nil {
 		return err
 	}
+	m.storedKeys = map[string][]string{}
 	return database.ScanMetadata(replicationPrefix, func(key string, value []byte) error {
 		var stored storedReplication
 		// The decoder's error may quote a credential.
 		if json.Unmarshal(value, &stored) != nil {
 			m.options.Logger.Error("a stored replication is unreadable and was not started", "key", key)
+			return nil
+		}
+		id := stored.ID()
+		if m.storedKeys[id] = append(m.storedKeys[id], key); len(m.storedKeys[id]) > 1 {
+			m.options.Logger.Warn("a stored replication repeats another and was not started", "key", key, "id", id)
 		} else if stored.DirectoryID != m.options.DirectoryID || stored.IsSuspended {
 			m.addSuspendedReplication(stored.Request, errSuspended)
 		} else if m.isDiskOld {
 			m.suspendReplication(stored.Request)
 		} else {
 			// Every copy of a request without a nonce derives the same one, also a snapshot that precedes the upgrade.
-			stored.Nonce = cmp.Or(stored.Nonce, fmt.Sprintf("%s-%x", stored.ID(), stored.DirectoryID))
+			stored.Nonce = cmp.Or(stored.Nonce, fmt.Sprintf("%s-%x", strings.TrimPrefix(key, replicationPrefix), stored.DirectoryID))
 			m.startContinuousReplication(stored, true)
 		}
 		return nil

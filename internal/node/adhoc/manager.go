@@ -50,6 +50,9 @@ type Manager struct {
 	configurationMutex chan struct{}
 	// isDiskOld is set by SuspendResumed, which may precede Resume. configurationMutex guards it.
 	isDiskOld bool
+	// storedKeys has the keys under which Resume found each Request.ID. Up to 0.5.0, a key depended on
+	// the formatting of the filters. configurationMutex guards it.
+	storedKeys map[string][]string
 
 	mutex        sync.Mutex
 	replications map[string]*replication

@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/go-json-experiment/json/jsontext"
+
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/node/tasks"
 	"github.com/portmere/coppice/internal/notify"
@@ -64,14 +66,19 @@ func (r Request) listCredentialNames() [2]string {
 	return [2]string{r.Source.getCredentialName(), r.Target.getCredentialName()}
 }
 
-// ID identifies the replication by its endpoints and filters. Credentials do not affect it.
+// ID identifies the replication by its endpoints and filters. Credentials, order and JSON formatting do not affect it.
 func (r Request) ID() string {
 	channels, err := auth.NormalizeChannels(r.Channels)
 	if err != nil {
 		channels = r.Channels // no running replication has them
 	}
+	documentIDs, selector := slices.Clone(r.DocumentIDs), jsontext.Value(r.Selector).Clone()
+	slices.Sort(documentIDs)
+	if selector.Canonicalize(jsontext.CanonicalizeRawInts(false)) != nil {
+		selector = r.Selector // It is absent or invalid.
+	}
 	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %#v %q", r.Source.redact(), r.Target.redact(),
-		channels, r.DocumentIDs, r.Selector))
+		channels, slices.Compact(documentIDs), []byte(selector)))
 	return hex.EncodeToString(sum[:16])
 }
 
