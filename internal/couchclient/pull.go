@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"sync/atomic"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -38,6 +39,8 @@ type puller struct {
 	matchSelector func(ctx context.Context, revision []byte) (bool, error)
 	// unmatchedChanges holds the revisions, by document id, that only one reader of the feed has returned.
 	unmatchedChanges map[string][]string
+	// updateCount is nil, or the number in the update_seq of a source whose feed has no pending.
+	updateCount atomic.Pointer[uint64]
 }
 
 func newPuller(options *Options, remote *remoteDatabase, witness *feedWitness, writeBarrier barrierWriter) (*puller, error) {
@@ -110,7 +113,9 @@ func (p *puller) copyMissingRevisions(ctx context.Context, source page, result *
 	var batch []document.Parsed
 	batchBytes, hasUnlistedTombstone := 0, map[string]bool{}
 	storeBatch := func() error {
-		revisions, err := p.omitResolutionTombstones(ctx, batch, result, func(id string) bool { return p.filterName == "_selector" || hasUnlistedTombstone[id] })
+		revisions, err := p.judgeTombstones(ctx, batch, result, func(id string) tombstoneContext {
+			return tombstoneContext{mayLackLiveLeaf: p.filterName == "_selector" || hasUnlistedTombstone[id], lacksFeedRow: source.retry || hasUnlistedTombstone[id]}
+		})
 		if err != nil {
 			return err
 		}

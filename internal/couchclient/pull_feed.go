@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"regexp"
 	"slices"
 	"strconv"
 	"sync"
@@ -103,10 +104,45 @@ func (p *puller) requestChanges(ctx context.Context, sequence string, wait bool)
 		specification.method, input = http.MethodPost, p.filterBody
 		specification.query.Set("filter", p.filterName)
 	}
-	return p.remote.readChanges(ctx, specification, input)
+	result, err := p.remote.readChanges(ctx, specification, input)
+	if err == nil {
+		result.last, err = p.isEndOfFeed(ctx, sequence, &result)
+	}
+	return result, err
 }
 
-// readChanges sends a request for the feed.
+// isEndOfFeed reports whether result, which follows sequence, covers what the source had when the session began.
+// A short page does not prove that, because a gateway may remove rows or lower the limit.
+func (p *puller) isEndOfFeed(ctx context.Context, sequence string, result *page) (bool, error) {
+	switch {
+	case len(result.changes) >= pageLength:
+		return false, nil
+	case result.end.Sequence == sequence:
+		return true, nil
+	case result.pendingCount != nil:
+		return *result.pendingCount <= 0, nil
+	}
+	if p.updateCount.Load() == nil {
+		var info struct {
+			UpdateSequence jsontext.Value `json:"update_seq"`
+		}
+		if err := p.remote.exchangeJSON(ctx, request{method: http.MethodGet}, nil, &info); err != nil {
+			return false, err
+		}
+		p.updateCount.Store(new(parseUpdateCount(string(info.UpdateSequence))))
+	}
+	return parseUpdateCount(result.end.Sequence) >= *p.updateCount.Load(), nil
+}
+
+var updateCountPattern = regexp.MustCompile(`^["\[]?([0-9]*)`)
+
+// parseUpdateCount returns the number with which sequence starts, or 0.
+func parseUpdateCount(sequence string) uint64 {
+	count, _ := strconv.ParseUint(updateCountPattern.FindStringSubmatch(sequence)[1], 10, 64)
+	return count
+}
+
+// readChanges sends a request for the feed. It does not set last.
 func (r *remoteDatabase) readChanges(ctx context.Context, specification request, input any) (page, error) {
 	var response struct {
 		Results []struct {
@@ -122,7 +158,7 @@ func (r *remoteDatabase) readChanges(ctx context.Context, specification request,
 	if err := r.exchangeJSON(ctx, specification, input, &response); err != nil {
 		return page{}, err
 	}
-	result := page{last: len(response.Results) < pageLength, pendingCount: response.PendingCount}
+	result := page{pendingCount: response.PendingCount}
 	switch response.LastSequence.Kind() {
 	case '"':
 		if err := json.Unmarshal(response.LastSequence, &result.end.Sequence); err != nil {

@@ -14,17 +14,25 @@ import (
 	"github.com/portmere/coppice/internal/store"
 )
 
-// omitResolutionTombstones removes from batch the tombstones that would delete a document which is live at the source,
-// outside the channels, the selector or the page. A feed that passes the live leaf, or its deletion, lists them again.
-// It checks only the documents that mayLackLiveLeaf accepts.
-func (p *puller) omitResolutionTombstones(ctx context.Context, batch []document.Parsed, result *pageResult, mayLackLiveLeaf func(id string) bool) ([]document.Parsed, error) {
+// A tombstoneContext tells what a page does not show of a document whose tombstones it copies.
+type tombstoneContext struct {
+	// mayLackLiveLeaf: the source may have a live leaf outside the channels, the selector or the page.
+	mayLackLiveLeaf bool
+	// lacksFeedRow: no row of the page tells whether the source has a live leaf beside the tombstones.
+	lacksFeedRow bool
+}
+
+// judgeTombstones reads the source's winner of each document that has only tombstones in batch, and a context that is not zero.
+// With mayLackLiveLeaf, it removes the tombstones that would delete a document which is live at the source. A feed that
+// passes the live leaf, or its deletion, lists them again. With lacksFeedRow, it records what the row would have told.
+func (p *puller) judgeTombstones(ctx context.Context, batch []document.Parsed, result *pageResult, getContext func(id string) tombstoneContext) ([]document.Parsed, error) {
 	hasLiveLeaf, deletedRevisions := map[string]bool{}, map[string][][]revtree.RevisionID{}
 	for _, revision := range batch {
 		hasLiveLeaf[revision.ID] = hasLiveLeaf[revision.ID] || !revision.Deleted
 	}
 	var references []revisionReference
 	for _, revision := range batch {
-		if hasLiveLeaf[revision.ID] || !mayLackLiveLeaf(revision.ID) {
+		if hasLiveLeaf[revision.ID] || getContext(revision.ID) == (tombstoneContext{}) {
 			continue
 		}
 		if deletedRevisions[revision.ID] == nil {
@@ -35,14 +43,16 @@ func (p *puller) omitResolutionTombstones(ctx context.Context, batch []document.
 	if len(references) == 0 {
 		return batch, nil
 	}
-	isOmitted := map[string]bool{}
+	isOmitted, liveRevisions := map[string]bool{}, map[string][]revtree.RevisionID{}
 	err := p.remote.fetchRevisions(ctx, references, func(reference revisionReference, data jsontext.Value, cause remote.StatusError) error {
 		id := reference.ID
 		var leaf document.Parsed
 		var err error
 		if data != nil {
 			if leaf, err = document.Parse(data); err == nil && !leaf.Deleted {
-				isOmitted[id], err = p.includesAllLiveLeaves(id, deletedRevisions[id], leaf.Revision)
+				if liveRevisions[id] = append(liveRevisions[id], leaf.Revision); getContext(id).mayLackLiveLeaf {
+					isOmitted[id], err = p.includesAllLiveLeaves(id, deletedRevisions[id], leaf.Revision)
+				}
 			}
 		} else if cause.Kind != "not_found" {
 			err = errors.New("the source cannot supply the winner: " + cause.Kind + ": " + cause.Reason)
@@ -53,6 +63,21 @@ func (p *puller) omitResolutionTombstones(ctx context.Context, batch []document.
 		}
 		return nil
 	})
+	if err != nil {
+		return nil, err
+	}
+	var offers []store.RevisionsRequest
+	for id, paths := range deletedRevisions {
+		if isOmitted[id] || !getContext(id).lacksFeedRow {
+			continue
+		}
+		offer := store.RevisionsRequest{ID: id, Revisions: liveRevisions[id]}
+		for _, path := range paths {
+			offer.Revisions = append(offer.Revisions, path[0])
+		}
+		offers, result.deletedIDs[id] = append(offers, offer), len(liveRevisions[id]) == 0
+	}
+	_, err = p.local.DiffRevisions(offers) // The store judges a tombstone by the leaves that were offered with it.
 	return slices.DeleteFunc(batch, func(revision document.Parsed) bool { return isOmitted[revision.ID] }), err
 }
 

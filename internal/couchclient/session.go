@@ -68,7 +68,7 @@ func (r *replication) newDirection(writeBarrier barrierWriter) (direction, error
 
 // pageResult accumulates the outcome of one page. Its methods are safe for concurrent use.
 type pageResult struct {
-	// deletedIDs has the documents of a pulled page with change.isDeleted. It is constant once the copy has begun.
+	// deletedIDs has the documents of a pulled page that have no live leaf at the source. It changes only between batches.
 	deletedIDs map[string]bool
 
 	end          cursor
