@@ -165,7 +165,7 @@ func TestUploadInShortStepsAdvancesAfterATornWrite(t *testing.T) {
 	partial := Partial{SHA256: sha, Length: int64(len(content))}
 	for _, tornBytes := range []int{50_000, storedChunkBytes, 2*storedChunkBytes + 50_000} {
 		store := openStore(t, vfs.NewMem())
-		file, err := store.openIncoming(partial.getName(), func(path string) (vfs.File, error) { return store.fs.Create(path, writeCategory) })
+		file, err := store.openIncoming(partial.getName(), nil, func(path string) (vfs.File, error) { return store.fs.Create(path, writeCategory) })
 		require.NoError(t, err)
 		_, err = file.WriteAt(make([]byte, tornBytes), 0)
 		require.NoError(t, errors.Join(err, file.Close()))

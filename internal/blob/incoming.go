@@ -28,6 +28,8 @@ type incomingEntry struct {
 	size int64
 	// isDiscarded removes an open file when it is released.
 	isOpen, isDiscarded bool
+	// holder is the Upload of an open partial file.
+	holder *Upload
 }
 
 // An incomingFile asks the Ledger before it grows, and keeps Store.incomingBytes current.
@@ -54,7 +56,7 @@ func (f *incomingFile) release(isKept bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	entry := s.incoming[f.name]
-	entry.isOpen = false
+	entry.isOpen, entry.holder = false, nil
 	if !isKept || entry.isDiscarded {
 		_ = s.discardIncoming(f.name) // RetainPartials removes the file if this fails.
 	}
@@ -62,12 +64,12 @@ func (f *incomingFile) release(isKept bool) {
 
 func (s *Store) createTemporaryFile() (*incomingFile, error) {
 	name := strconv.FormatUint(s.temporaryCount.Add(1), 10) + temporarySuffix
-	return s.openIncoming(name, func(path string) (vfs.File, error) { return s.fs.Create(path, writeCategory) })
+	return s.openIncoming(name, nil, func(path string) (vfs.File, error) { return s.fs.Create(path, writeCategory) })
 }
 
-// openIncoming opens a file of the incoming directory exclusively, or returns ErrBusy.
-func (s *Store) openIncoming(name string, open func(path string) (vfs.File, error)) (_ *incomingFile, err error) {
-	if err := s.reserveName(name); err != nil {
+// openIncoming opens a file of the incoming directory exclusively for holder, or returns a BusyError.
+func (s *Store) openIncoming(name string, holder *Upload, open func(path string) (vfs.File, error)) (_ *incomingFile, err error) {
+	if err := s.reserveName(name, holder); err != nil {
 		return nil, err
 	}
 	file := &incomingFile{store: s, name: name, path: s.getIncomingPath(name)}
@@ -78,7 +80,7 @@ func (s *Store) openIncoming(name string, open func(path string) (vfs.File, erro
 	return file, nil
 }
 
-func (s *Store) reserveName(name string) error {
+func (s *Store) reserveName(name string, holder *Upload) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !s.isCreated {
@@ -89,9 +91,9 @@ func (s *Store) reserveName(name string) error {
 	}
 	entry := s.raiseIncomingSize(name, 0)
 	if entry.isOpen {
-		return ErrBusy
+		return &BusyError{entry.holder}
 	}
-	entry.isOpen = true
+	entry.isOpen, entry.holder = true, holder
 	return nil
 }
 

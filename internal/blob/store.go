@@ -33,6 +33,8 @@ var (
 	ErrCorruption = errors.New("blob is corrupt")
 	// ErrBusy reports that another Upload of the same blob is open.
 	ErrBusy = errors.New("blob is already being uploaded")
+	// ErrInterrupted reports that another Upload continues the file of this one.
+	ErrInterrupted = errors.New("another upload has taken over the blob")
 	// ErrPinned reports that Remove found the blob in use.
 	ErrPinned = errors.New("blob is pinned")
 	// ErrTooLarge reports content beyond MaxLength or beyond an Upload's declared length.

@@ -5,44 +5,68 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/portmere/coppice/internal/notify"
 )
 
 // uploadSyncBytes bounds the progress that a power loss costs an upload.
 const uploadSyncBytes = 8 << 20
 
 // Upload receives a blob of known digest and length, and can be resumed after a
-// disconnection or a crash. It is not safe for concurrent use.
+// disconnection or a crash. Only the methods in takeover.go, and Offset, are safe for concurrent use.
 type Upload struct {
 	// OnVerified, if set, runs in Commit once the content matches its digest, before the blob is published.
 	OnVerified func()
 
-	partial        Partial
+	partial Partial
+	offset  atomic.Int64
+	// released is set once ResumePartial can open the file again.
+	released      *notify.Latch
+	onInterrupt   atomic.Pointer[func()]
+	isInterrupted atomic.Bool
+
+	// semaphore, which is held across disk writes, guards the fields below.
+	semaphore      chan struct{}
 	file           *incomingFile
 	writer         chunkWriter
 	syncedOffset   int64
 	remainingBytes int64 // the share of Store.remainingBytes
-	err            error // the first write error, or fs.ErrClosed
+	err            error // the first write error, ErrInterrupted or fs.ErrClosed
 	isClosed       bool
 }
 
 // ResumePartial opens the partial file of a blob, creating it if necessary. The caller
-// writes the content from Offset onward and must call Commit or Close.
+// writes the content from Offset onward and must call Commit or Close. It returns a BusyError while another Upload has the file.
 func (s *Store) ResumePartial(partial Partial) (*Upload, error) {
 	if partial.Length < 0 || partial.Length > MaxLength {
 		return nil, fmt.Errorf("upload blob %x: %w: length %d is outside 0 to %d", partial.SHA256, ErrTooLarge, partial.Length, MaxLength)
 	}
-	file, err := s.openIncoming(partial.getName(), func(path string) (vfs.File, error) { return s.fs.OpenReadWrite(path, writeCategory) })
+	upload := &Upload{partial: partial, released: notify.NewLatch(), semaphore: make(chan struct{}, 1)}
+	defer upload.lock()()
+	file, err := s.openIncoming(partial.getName(), upload, func(path string) (vfs.File, error) { return s.fs.OpenReadWrite(path, writeCategory) })
 	if err != nil {
+		upload.released.Set(err)
 		return nil, fmt.Errorf("upload blob %x: %w", partial.SHA256, err)
 	}
-	upload := &Upload{partial: partial, file: file, writer: chunkWriter{file: file}}
+	upload.file, upload.writer = file, chunkWriter{file: file}
 	if err := upload.skipValidChunks(); err != nil {
 		return nil, fmt.Errorf("upload blob %x: %w", partial.SHA256, errors.Join(err, upload.closeFile()))
 	}
-	upload.setRemainingBytes(partial.Length - upload.Offset())
+	upload.recordProgress()
 	return upload, nil
+}
+
+func (u *Upload) lock() (unlock func()) {
+	u.semaphore <- struct{}{}
+	return func() { <-u.semaphore }
+}
+
+func (u *Upload) recordProgress() {
+	u.offset.Store(u.writer.getLength())
+	u.setRemainingBytes(u.partial.Length - u.Offset())
 }
 
 func (u *Upload) setRemainingBytes(byteCount int64) {
@@ -59,11 +83,11 @@ func (u *Upload) skipValidChunks() error {
 	storedLength := info.Size()/storedChunkBytes*chunkBytes + max(0, info.Size()%storedChunkBytes-checksumBytes)
 	storedLength = min(storedLength, u.partial.Length)
 	buffer := newChunkBuffer(storedLength)
-	for u.Offset() < storedLength {
+	for u.writer.getLength() < storedLength {
 		content, err := readChunk(u.writer.file, buffer, u.writer.index, storedLength)
 		if errors.Is(err, ErrCorruption) {
 			// The file keeps the size that a torn write gave it, so later uploads may have ended before its end.
-			stored := buffer[:min(chunkBytes, storedLength-u.Offset())+checksumBytes]
+			stored := buffer[:min(chunkBytes, storedLength-u.writer.getLength())+checksumBytes]
 			u.writer.pending = findIntactPrefix(u.writer.index, stored)
 			break
 		}
@@ -76,15 +100,16 @@ func (u *Upload) skipValidChunks() error {
 			u.writer.pending = content
 		}
 	}
-	u.syncedOffset = u.Offset()
+	u.syncedOffset = u.writer.getLength()
 	return nil
 }
 
 // Offset returns the number of content bytes received so far.
-func (u *Upload) Offset() int64 { return u.writer.getLength() }
+func (u *Upload) Offset() int64 { return u.offset.Load() }
 
 // Write appends content at Offset. It survives the end of the process, but not a power loss.
 func (u *Upload) Write(content []byte) (int, error) {
+	defer u.lock()()
 	if u.err == nil && int64(len(content)) > u.partial.Length-u.Offset() {
 		return 0, fmt.Errorf("upload blob %x: %w: content exceeds the declared length %d", u.partial.SHA256, ErrTooLarge, u.partial.Length)
 	}
@@ -93,7 +118,7 @@ func (u *Upload) Write(content []byte) (int, error) {
 	}
 	if u.err == nil {
 		u.err = u.writer.flush()
-		u.setRemainingBytes(u.partial.Length - u.Offset())
+		u.recordProgress()
 	}
 	if u.err == nil && u.Offset()-u.syncedOffset >= uploadSyncBytes {
 		u.err = u.syncProgress()
@@ -106,6 +131,7 @@ func (u *Upload) Write(content []byte) (int, error) {
 
 // Sync makes the content received so far survive a power loss.
 func (u *Upload) Sync() error {
+	defer u.lock()()
 	if u.err == nil {
 		u.err = u.syncProgress()
 	}
@@ -123,13 +149,11 @@ func (u *Upload) syncProgress() error {
 // Commit verifies the digest, stores the blob durably, pins it until release is
 // called, and closes the upload. Content that fails verification is discarded.
 func (u *Upload) Commit() (release func(), err error) {
-	if u.err != nil || u.Offset() != u.partial.Length {
-		err = errors.Join(u.err, fmt.Errorf("received %d of %d bytes", u.Offset(), u.partial.Length), u.Close())
+	if err := u.startCommit(); err != nil {
 		return nil, fmt.Errorf("commit blob %x: %w", u.partial.SHA256, err)
 	}
 	// After a failed sync the cached pages prove nothing about the disk, so only a failure of the object store keeps the file.
-	defer func() { u.file.release(errors.Is(err, ErrUnavailable)) }()
-	u.isClosed, u.err = true, fs.ErrClosed
+	defer func() { u.releaseFile(errors.Is(err, ErrUnavailable)) }()
 	if err := u.finishFile(); err != nil {
 		return nil, fmt.Errorf("commit blob %x: %w", u.partial.SHA256, errors.Join(err, u.file.Close()))
 	}
@@ -140,6 +164,16 @@ func (u *Upload) Commit() (release func(), err error) {
 		return nil, fmt.Errorf("commit blob %x: %w", u.partial.SHA256, err)
 	}
 	return release, nil
+}
+
+// startCommit closes u for all other methods, so that none waits for the object store.
+func (u *Upload) startCommit() error {
+	defer u.lock()()
+	if u.err != nil || u.Offset() != u.partial.Length {
+		return errors.Join(u.err, fmt.Errorf("received %d of %d bytes", u.Offset(), u.partial.Length), u.syncAndClose())
+	}
+	u.isClosed, u.err = true, fs.ErrClosed
+	return nil
 }
 
 func (u *Upload) finishFile() error {
@@ -159,12 +193,18 @@ func (u *Upload) finishFile() error {
 // Close keeps the content received so far for a later ResumePartial. After Commit or
 // Close it does nothing.
 func (u *Upload) Close() error {
+	defer u.lock()()
+	return u.syncAndClose()
+}
+
+func (u *Upload) syncAndClose() error {
 	if u.isClosed {
 		return nil
 	}
 	var err error
 	if u.err == nil {
-		err = u.Sync()
+		u.err = u.syncProgress()
+		err = u.err
 	}
 	return errors.Join(err, u.closeFile())
 }
@@ -173,8 +213,13 @@ func (u *Upload) Close() error {
 // whose content on disk is unknown; on a full disk that also returns the space.
 func (u *Upload) closeFile() error {
 	err := u.file.Close()
-	u.file.release(u.err == nil)
 	u.setRemainingBytes(0)
+	u.releaseFile(u.err == nil)
 	u.isClosed, u.err = true, fs.ErrClosed
 	return err
+}
+
+func (u *Upload) releaseFile(isKept bool) {
+	u.file.release(isKept)
+	u.released.Set(fs.ErrClosed)
 }

@@ -121,7 +121,11 @@ func (d *download) run(ctx context.Context) (err error) {
 	var failures []error
 	for index := 0; len(failures) < len(urls); {
 		upload, err := d.handle.ResumeDownload(d.id, d.getAttachment())
-		if errors.Is(err, blob.ErrBusy) && notify.Sleep(ctx, busyRetryDelay) {
+		if busy, isBusy := errors.AsType[*blob.BusyError](err); isBusy && ctx.Err() == nil {
+			select {
+			case <-busy.Holder.Released():
+			case <-ctx.Done():
+			}
 			continue
 		} else if upload == nil {
 			return cmp.Or(context.Cause(ctx), err)

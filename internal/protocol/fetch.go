@@ -26,6 +26,9 @@ type Fetch struct {
 	SoughtLength uint64
 	// IsOptional lets the sender answer that a hub holds the attachment, instead of sending it.
 	IsOptional bool
+	// IsCancellation asks for nothing. It ends the reply to the oldest unanswered Fetch of Stream with this ID
+	// and SHA256, if any, with a Failure. It needs CapabilityVersion6.
+	IsCancellation bool
 }
 
 // ContentRange locates bytes in content that travels in several messages.
@@ -77,7 +80,7 @@ func (m *Fetch) transcode(c *codec) {
 	}
 	transcodeStream(c, &m.Stream)
 	hasRange, hasSoughtLength := m.HaveSetRange != nil, m.SoughtLength != 0
-	c.transcodeFlags(&m.IsState, &hasRange, &hasSoughtLength, &m.IsOptional)
+	c.transcodeFlags(&m.IsState, &hasRange, &hasSoughtLength, &m.IsOptional, &m.IsCancellation)
 	if hasSoughtLength {
 		c.transcodeVarint(&m.SoughtLength)
 	}

@@ -41,6 +41,7 @@ func buildSampleMessages() []Message {
 		&Acknowledgement{Counts: &Counts{Done: 1, Total: 2}},
 		&Receipt{ByteCount: 9, Counts: Counts{DoneBytes: 3, TotalBytes: 4, HasTotal: true}},
 		&Fetch{ID: "a", Stream: 1, SHA256: [32]byte{1}, SoughtLength: 300},
+		&Fetch{ID: "a", Stream: 2, SHA256: [32]byte{1}, IsCancellation: true},
 		&Fetch{ID: "a", Stream: 3, IsState: true, HaveSet: []byte{1}, HaveSetRange: &ContentRange{[32]byte{2}, 9, 8}},
 		&Chunk{Data: body, Stream: 3, StagedTransfer: &ContentRange{[32]byte{2}, 9000, 8}, IsRetained: true},
 		&Chunk{Last: true, Stream: 1, NeedsHaveSet: true, HaveSetOffset: 4096},

@@ -8,7 +8,7 @@ import (
 )
 
 // mailboxCapacity exceeds what a peer that respects the windows can have in flight.
-const mailboxCapacity = 128
+const mailboxCapacity = 384
 
 // A mailbox queues messages for the sender. Unlike a buffered channel, it holds no memory while it is empty.
 type mailbox struct {

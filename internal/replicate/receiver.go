@@ -90,8 +90,8 @@ func (r *receiver) runStep(ctx context.Context) error {
 
 // isIdle tells that every source of waitForEvent is absent or wakes receiverWake, and that none is ready.
 func (r *receiver) isIdle() bool {
-	timer := cmp.Or(r.retries.space.pollTimer, r.retries.timer, r.acknowledger.reportTimer, r.acknowledger.rangeTimer, r.fetches.busyTimer, r.downloads.getRestoreSignal(), r.flushTimer)
-	return timer == nil && r.history.policyChange == nil && r.history.storeResult == nil && !r.fetches.hasBackgroundFetches() && r.merges.getOldestMergeDone() == nil && r.announcedCount.Load() == 0 &&
+	timer := cmp.Or(r.retries.space.pollTimer, r.retries.timer, r.acknowledger.reportTimer, r.acknowledger.rangeTimer, r.fetches.waits.timer, r.downloads.getRestoreSignal(), r.flushTimer)
+	return timer == nil && r.history.policyChange == nil && r.history.storeResult == nil && !r.fetches.hasBackgroundFetches() && !r.fetches.hasActiveFetches() && r.merges.getOldestMergeDone() == nil && r.announcedCount.Load() == 0 &&
 		!notify.IsClosed(r.retries.lostAttachments) && !r.acknowledger.replicaLoss.isSet()
 }
 
@@ -201,8 +201,10 @@ func (r *receiver) waitForEvent(ctx context.Context) error {
 		return r.acknowledger.repeatReport()
 	case f := <-r.fetches.completions:
 		r.fetches.finishBackgroundFetch(f)
-	case <-r.fetches.busyTimer:
-		r.fetches.requeueBusyFetches()
+	case <-r.fetches.waits.wake:
+		return r.fetches.handleWake()
+	case <-r.fetches.waits.timer:
+		r.fetches.startTakeovers()
 	case <-r.downloads.getRestoreSignal():
 		return r.downloads.restoreDownloads(ctx)
 	case err := <-r.history.storeResult:

@@ -55,6 +55,8 @@ type download struct {
 	isRestored bool
 	// isFirstAttempt tells that the document was not deferred before.
 	isFirstAttempt bool
+	// isRetry tells that the download of an earlier state was abandoned. The document keeps its turn.
+	isRetry bool
 	// sought is set if the download is that of a search, which has no state.
 	sought *store.SoughtAttachment
 	// claimedChannel is store.MergeResult.ClaimedChannel, and unobtainable store.MergeBatch.Unobtainable.
@@ -85,7 +87,7 @@ func (m *downloadManager) addDownload(id string) *download {
 	if m.byID == nil {
 		m.byID = make(map[string]*download)
 	}
-	m.byID[id] = &download{id: id}
+	m.byID[id] = &download{id: id, isRetry: m.fetches.retriedIDs[id]}
 	return m.byID[id]
 }
 
@@ -111,7 +113,7 @@ func (m *downloadManager) isFull() bool {
 // fetchState downloads a state of about length bytes.
 func (m *downloadManager) fetchState(id string, haveSet []byte, length int64) {
 	if d := m.startDownload(id); d != nil {
-		m.queueStateFetch(d, m.retries.buildFetchRequest(id, haveSet, length), length)
+		m.queueStateFetch(d, m.retries.buildFetchRequest(id, haveSet, length > maxRetainedTransferBytes || d.isRetry), length)
 	}
 }
 
@@ -119,6 +121,8 @@ func (m *downloadManager) fetchState(id string, haveSet []byte, length int64) {
 func (m *downloadManager) deferTransfer(incoming *store.Incoming, haveSet []byte, result *store.MergeResult) {
 	if len(result.MissingBodies) > 0 {
 		m.fetchState(incoming.ID, haveSet, store.MaxTransferBodyBytes) // A staged transfer has room for more bodies.
+	} else if m.fetches.retriedIDs[incoming.ID] {
+		m.fetchState(incoming.ID, haveSet, int64(len(incoming.Transfer))) // The sender leases the attachments of a staged transfer at once.
 	} else if d := m.startDownload(incoming.ID); d != nil {
 		d.failure = m.staging.stageTransfer(incoming)
 		m.setStateBytes(d, int64(len(incoming.Transfer)))
@@ -143,6 +147,7 @@ func (m *downloadManager) fetchMissing(d *download, result *store.MergeResult) {
 		return
 	}
 	d.hasFetchedMissing, d.missingBodies, d.claimedChannel, d.version = true, result.MissingBodies, result.ClaimedChannel, result.VersionVector
+	delete(m.fetches.retriedIDs, d.id)
 	m.fetches.queueBodyFetch(d)
 	for _, attachment := range result.MissingBlobs {
 		m.fetches.queueFetch(&fetch{download: d, attachment: attachment}, attachment.Length)
@@ -282,13 +287,17 @@ func (m *downloadManager) failDownload(d *download, err error) {
 	}
 }
 
-// abandonDownload keeps a large state, which the next retry then need not transfer again.
+// abandonDownload keeps a large state, which the next retry then need not transfer again, and the turn of the document.
 func (m *downloadManager) abandonDownload(d *download, cause error) {
 	if _, state := m.staging.findStagedTransfer(d.id, stateItemName); state.Length <= firstSegmentBytes || errors.Is(cause, store.ErrDiskFull) {
 		m.discardDownload(d.id)
 	}
 	m.removeDownload(d.id)
 	m.checkpoint.setStagedState(d.id, 0)
+	if m.fetches.retriedIDs == nil {
+		m.fetches.retriedIDs = make(map[string]bool)
+	}
+	m.fetches.retriedIDs[d.id] = true
 }
 
 // discardDownload deletes what is staged of the peer's state of id.

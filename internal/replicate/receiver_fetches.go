@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/bits"
 	"slices"
 	"time"
@@ -18,8 +19,6 @@ const (
 	// smallStream carries content below 8 KiB, and each later stream content eight times as large.
 	// The sender serves them in turn, so a fetch waits only for others of about its own size.
 	smallStream = 1
-	// busyPollInterval is the wait for an attachment that another fetch is receiving.
-	busyPollInterval = 200 * time.Millisecond
 	// uploadSyncInterval bounds what a power loss costs an attachment.
 	uploadSyncInterval = time.Second
 )
@@ -38,8 +37,9 @@ type fetchQueue struct {
 	}
 	// completions receives those fetches. It is nil until the first.
 	completions chan *fetch
-	busy        []*fetch
-	busyTimer   <-chan time.Time
+	waits       fetchWaits
+	// retriedIDs holds the documents that are requested again after an abandoned download, and have queued no attachment yet.
+	retriedIDs map[string]bool
 	// remainingBytes is the sum over all fetches.
 	receivedBytes, remainingBytes int64
 	// fetchedDownloads lists the downloads that have no fetch left.
@@ -66,6 +66,15 @@ type fetch struct {
 	attachment     revtree.Attachment
 	upload         *blob.Upload
 	syncTime       time.Time
+
+	// isRetry tells that the document has waited for its turn once.
+	isRetry bool
+	// followers lists the fetches of the same content, which wait until this one has ended.
+	followers []*fetch
+	// takesOver lets the fetch interrupt the download of another session. interruptionCount counts how often
+	// it was interrupted itself, and isCancelled tells that the sender has been told of the last time.
+	takesOver, isCancelled bool
+	interruptionCount      int
 }
 
 func (q *fetchQueue) setRemainingBytes(f *fetch, byteCount int64) {
@@ -76,48 +85,56 @@ func (q *fetchQueue) requeueFetch(f *fetch) {
 	q.streams[f.stream].queued = slices.Insert(q.streams[f.stream].queued, 0, f)
 }
 
-func (q *fetchQueue) requeueBusyFetches() {
-	for _, f := range q.busy {
-		q.streams[f.stream].queued = append(q.streams[f.stream].queued, f)
+// requeueFollowers lets the first of the followers of f lead the others.
+func (q *fetchQueue) requeueFollowers(f *fetch) {
+	if len(f.followers) == 0 {
+		return
 	}
-	q.busy, q.busyTimer = nil, nil
-}
-
-// requeueFetchesAfter requeues the busy fetches of the content that finished has received. After a failure it
-// requeues only one, which makes the others busy again.
-func (q *fetchQueue) requeueFetchesAfter(finished *fetch) {
-	hasRequeued := false
-	q.busy = slices.DeleteFunc(q.busy, func(f *fetch) bool {
-		if f.attachment.SHA256 != finished.attachment.SHA256 || hasRequeued && finished.failure != nil {
-			return false
-		}
-		q.streams[f.stream].queued, hasRequeued = append(q.streams[f.stream].queued, f), true
-		return true
-	})
+	next, rest := f.followers[0], f.followers[1:]
+	next.followers, f.followers = append(rest, next.followers...), nil
+	q.requeueFetch(next)
 }
 
 func (q *fetchQueue) queueFetch(f *fetch, length int64) {
 	f.stream = min(smallStream+uint64(bits.Len64(uint64(length)>>13)+2)/3, protocol.StreamCount-1)
 	f.download.fetchCount++
 	q.setRemainingBytes(f, length)
-	q.streams[f.stream].queued = append(q.streams[f.stream].queued, f)
+	queued := q.streams[f.stream].queued
+	index := len(queued)
+	if f.isRetry = f.download.isRetry; f.isRetry {
+		for index = 0; index < len(queued) && queued[index].isRetry; {
+			index++
+		}
+	}
+	q.streams[f.stream].queued = slices.Insert(queued, index, f)
+}
+
+// canStartFetch leaves half of the window to the documents of retriedIDs. The sender renews the lease of an
+// attachment only once its fetch has arrived, so a wait for the window could outlast each new attachment.
+func (q *fetchQueue) canStartFetch(index uint64) bool {
+	stream, window := &q.streams[index], getFetchWindow(index)
+	if len(stream.queued) == 0 {
+		return false
+	} else if len(q.retriedIDs) > 0 && !stream.queued[0].isRetry {
+		window /= 2
+	}
+	return len(stream.active)+stream.backgroundCount < window && (!q.isResumed || measureFetches(stream.active) < resumedControlBytes)
 }
 
 func (q *fetchQueue) startFetches() error {
+	maps.DeleteFunc(q.retriedIDs, func(id string, _ bool) bool { return !q.checkpoint.delivery.isPending(id) })
 	for index := range q.streams {
 		stream := &q.streams[index]
-		for len(stream.queued) > 0 && len(stream.active)+stream.backgroundCount < getFetchWindow(uint64(index)) && (!q.isResumed || measureFetches(stream.active) < resumedControlBytes) {
+		for q.canStartFetch(uint64(index)) {
 			f := stream.queued[0]
 			stream.queued[0], stream.queued = nil, stream.queued[1:]
-			switch message := q.buildFetch(f); {
-			case errors.Is(f.failure, blob.ErrBusy):
-				f.failure, q.busy = nil, append(q.busy, f)
-				if q.busyTimer == nil {
-					q.busyTimer = time.After(busyPollInterval)
-				}
-			case message == nil:
+			message := q.buildFetch(f)
+			if busy, isBusy := errors.AsType[*blob.BusyError](f.failure); isBusy {
+				q.waitForHolder(f, busy.Holder)
+			} else if message == nil {
 				q.finishFetch(f)
-			default:
+			} else {
+				q.recordFetchStart(f)
 				stream.active = append(stream.active, f)
 				if err := tryEnqueue(q.outbox, message); err != nil {
 					return err
@@ -176,6 +193,7 @@ func (q *fetchQueue) handleChunk(ctx context.Context, chunk *protocol.Chunk) err
 		return fmt.Errorf("%w: a chunk that was not requested", protocol.ErrMalformed)
 	}
 	f := stream.active[0]
+	q.waits.recordChunk(len(chunk.Data))
 	if f.upload != nil && q.areAttachmentsPaused() {
 		return ErrAttachmentsPaused // Only the end of the session stops the sender.
 	}
@@ -195,6 +213,10 @@ func (q *fetchQueue) handleChunk(ctx context.Context, chunk *protocol.Chunk) err
 		q.requeueFetch(f)
 		return nil
 	}
+	if f.isInterrupted() {
+		q.finishFetch(f)
+		return nil
+	}
 	isMissingUpstream := errors.Is(f.failure, store.ErrContentMissing) && q.hasUpstreamPeer()
 	if f.upload != nil && errors.Is(f.failure, store.ErrNotDownloaded) && !isMissingUpstream && q.replaceUndownloadedContent(ctx, f) {
 		return nil
@@ -210,7 +232,6 @@ func (q *fetchQueue) handleChunk(ctx context.Context, chunk *protocol.Chunk) err
 		f.failure = f.commitUpload()
 	}
 	q.finishFetch(f)
-	q.requeueFetchesAfter(f)
 	return nil
 }
 
@@ -249,7 +270,6 @@ func (q *fetchQueue) hasBackgroundFetches() bool {
 func (q *fetchQueue) finishBackgroundFetch(f *fetch) {
 	q.streams[f.stream].backgroundCount--
 	q.finishFetch(f)
-	q.requeueFetchesAfter(f)
 }
 
 func (q *fetchQueue) storeChunk(ctx context.Context, f *fetch, chunk *protocol.Chunk) error {
@@ -286,6 +306,13 @@ func (q *fetchQueue) finishFetch(f *fetch) {
 	if f.upload != nil {
 		_ = f.upload.Close()
 	}
+	if f.isInterrupted() {
+		f.upload, f.failure, f.isCancelled = nil, nil, false
+		f.interruptionCount++
+		q.requeueFetch(f)
+		return
+	}
+	q.requeueFollowers(f)
 	q.setRemainingBytes(f, 0)
 	d := f.download
 	if errors.Is(f.failure, store.ErrAbsentInFleet) && d.sought == nil {
@@ -317,6 +344,9 @@ func (q *fetchQueue) flushFetches() {
 }
 
 func (q *fetchQueue) closeUploads() {
+	for _, wait := range q.waits.entries {
+		wait.stopWake()
+	}
 	for _, stream := range q.streams {
 		for _, f := range stream.active {
 			if f.upload != nil {

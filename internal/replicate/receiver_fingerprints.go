@@ -39,11 +39,11 @@ func (s *session) buildFingerprintRequest(id string, haveSet, refusedTransfer []
 	return s.options.Handle.BuildFingerprintRequest(id, haveSet, refusedTransfer)
 }
 
-// buildFetchRequest returns the have set with which a state of stateBytes is fetched as a staged transfer. A server asks for the
-// fingerprints of a large state in advance, since that may need several connections and must not be refused afterwards.
+// buildFetchRequest returns the have set with which a state is fetched as a staged transfer. With isCostly, a server asks for the
+// fingerprints in advance: a download that may need several connections, or another turn, must not be refused afterwards.
 // A staged transfer outlives the session, so the request never refers to a refused transfer.
-func (q *retryQueue) buildFetchRequest(id string, haveSet []byte, stateBytes int64) []byte {
-	if !revtree.RequestsFingerprints(haveSet) && (stateBytes <= maxRetainedTransferBytes || q.local.Role == tabletRole) {
+func (q *retryQueue) buildFetchRequest(id string, haveSet []byte, isCostly bool) []byte {
+	if !revtree.RequestsFingerprints(haveSet) && (!isCostly || q.local.Role == tabletRole) {
 		return haveSet
 	}
 	haveSet = revtree.TrimFingerprintRequest(haveSet)

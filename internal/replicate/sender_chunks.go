@@ -17,6 +17,8 @@ import (
 // leaseRenewalInterval is well below the time for which the store keeps a served attachment.
 const leaseRenewalInterval = time.Minute
 
+var errFetchCancelled = errors.New("the receiver has cancelled the fetch")
+
 // fetchServer answers fetches with chunks, serving the streams in turn.
 type fetchServer struct {
 	*session
@@ -41,6 +43,8 @@ type outgoingFetch struct {
 	// leasedBlob, unless zero, is an attachment of the state that the peer is fetching.
 	leasedBlob [32]byte
 	leaseTime  time.Time
+	// isCancelled tells that the peer gets the attachment in another session.
+	isCancelled bool
 }
 
 func measureFetch(m *protocol.Fetch) int64 {
@@ -51,16 +55,34 @@ func (s *fetchServer) handleFetch(m *protocol.Fetch) error {
 	if m.Stream == 0 {
 		return newUnexpectedError(m)
 	}
+	if m.IsCancellation {
+		s.cancelFetch(m)
+		return nil
+	}
 	if len(s.streams[m.Stream]) >= getFetchWindow(m.Stream) {
 		return errWindow
 	}
 	f := &outgoingFetch{Fetch: m, queuedBytes: measureFetch(m)}
 	if !m.IsState && len(m.Revisions) == 0 {
-		f.leasedBlob, f.leaseTime = m.SHA256, time.Now()
+		f.leasedBlob = m.SHA256
+		s.leaseAttachment(f) // The document may change before the fetches ahead of f are answered.
 	}
 	s.streams[m.Stream] = append(s.streams[m.Stream], f)
 	s.startOpenings(m.Stream)
 	return nil
+}
+
+func (s *fetchServer) cancelFetch(m *protocol.Fetch) {
+	s.queuedBytes.Add(-measureFetch(m))
+	for _, f := range s.streams[m.Stream] {
+		if !f.isCancelled && f.ID == m.ID && f.leasedBlob == m.SHA256 {
+			f.isCancelled = true
+			if f.opening != nil {
+				f.opening.cancel()
+			}
+			return
+		}
+	}
 }
 
 // selectStream returns the stream whose turn it is, or false if none is ready.
@@ -99,7 +121,7 @@ func (s *fetchServer) sendChunk(ctx context.Context, stream uint64) error {
 	if err = cmp.Or(err, context.Cause(ctx)); err != nil {
 		return err
 	}
-	s.renewLease(f)
+	s.renewLeases(stream)
 	if s.isResumed && !chunk.Last || f.stagedTransfer != nil && time.Since(f.stagedTransfer.startTime) > retentionDelay {
 		s.retention.retainStagedTransfer(f)
 	}
@@ -150,6 +172,9 @@ func (s *fetchServer) readBodies(fetch *protocol.Fetch, buffer *protocol.Buffer,
 }
 
 func (s *fetchServer) readAttachmentChunk(f *outgoingFetch, chunk *protocol.Chunk, buffer *protocol.Buffer) error {
+	if f.isCancelled {
+		return errFetchCancelled
+	}
 	if f.attachment == nil {
 		attachment, err := s.openAttachment(f)
 		if err != nil {
@@ -174,14 +199,17 @@ func (s *fetchServer) readAttachmentChunk(f *outgoingFetch, chunk *protocol.Chun
 	return err
 }
 
-// renewLease keeps the attachments of the state that f belongs to, even if they are superseded.
-func (s *fetchServer) renewLease(f *outgoingFetch) {
-	if f.leasedBlob == [32]byte{} || time.Since(f.leaseTime) < leaseRenewalInterval {
-		return
-	}
+// leaseAttachment keeps the attachments of the state that f belongs to, even if they are superseded.
+func (s *fetchServer) leaseAttachment(f *outgoingFetch) {
 	f.leaseTime = time.Now()
-	if attachment, err := s.options.Handle.ServeAttachment(s.retention.getPeerGroup(), f.ID, f.leasedBlob); err == nil {
-		_ = attachment.Close()
+	_ = s.options.Handle.LeaseAttachment(s.retention.getPeerGroup(), f.ID, f.leasedBlob) // The opening of the attachment reports the error.
+}
+
+func (s *fetchServer) renewLeases(stream uint64) {
+	for _, f := range s.streams[stream] {
+		if f.leasedBlob != [32]byte{} && time.Since(f.leaseTime) >= leaseRenewalInterval {
+			s.leaseAttachment(f)
+		}
 	}
 }
 

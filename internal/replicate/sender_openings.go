@@ -27,7 +27,7 @@ type attachmentOpening struct {
 func (s *fetchServer) startOpenings(stream uint64) {
 	fetches, handle := s.streams[stream], s.options.Handle
 	for _, f := range fetches[:min(len(fetches), openingWindow)] {
-		if f.leasedBlob == [32]byte{} || f.opening != nil || f.attachment != nil || !f.IsOptional && !handle.IsAttachmentRemote(f.SHA256) {
+		if f.leasedBlob == [32]byte{} || f.isCancelled || f.opening != nil || f.attachment != nil || !f.IsOptional && !handle.IsAttachmentRemote(f.SHA256) {
 			continue
 		}
 		ctx, cancel := context.WithCancel(context.Background())

@@ -165,6 +165,10 @@ func (h *Handle) ResumeDownload(id string, attachment revtree.Attachment) (*blob
 	d, keys := h.database, []leaseKey{h.buildDownloadKey(id, &attachment)}
 	var isAllowed bool
 	if err := d.read(func(r *reader) (err error) {
+		// A concurrent merge of id ends the lease that proves the content before its reference can be read.
+		if !h.access.ReadAll {
+			defer d.locks.unlock(d.locks.lock([]string{id}))
+		}
 		isAllowed, err = h.mayReferToAttachment(r, id, &attachment)
 		return err
 	}); err != nil {
@@ -235,12 +239,9 @@ func (h *Handle) buildServeHolder(peer string) leaseHolder {
 // of them stay available to that peer after they are superseded, until ReleaseServedAttachments or
 // until serveLeaseTimeout after its last call. An upstream, whose handle is WithHidden, also gets retained content.
 func (h *Handle) ServeAttachment(peer, id string, sha [32]byte) (*blob.Reader, error) {
-	d, x := h.database, &h.database.blobIndex
+	d := h.database
 	defer d.blobs.Protect(sha)()
-	key := leaseKey{leaseHolder: h.buildServeHolder(peer), id: id, sha: sha}
-	if keys := x.listServedState(key); len(keys) > 0 {
-		x.renewLeases(keys, false)
-	} else if err := h.leaseServedState(key); errors.Is(err, ErrNotFound) {
+	if err := h.LeaseAttachment(peer, id, sha); errors.Is(err, ErrNotFound) {
 		content, err := h.OpenAttachment(id, sha) // Content with RequiresProof gets no lease.
 		if errors.Is(err, ErrNotFound) && h.readsHidden {
 			return d.openRetainedBlob(id, sha)
@@ -255,6 +256,17 @@ func (h *Handle) ServeAttachment(peer, id string, sha [32]byte) (*blob.Reader, e
 	}
 	content, err := h.OpenAttachment(id, sha) // classifies the error, and reports corruption
 	return d.watchDamage(sha, content, err)
+}
+
+// LeaseAttachment keeps what ServeAttachment keeps, without opening the content.
+func (h *Handle) LeaseAttachment(peer, id string, sha [32]byte) error {
+	x, key := &h.database.blobIndex, leaseKey{leaseHolder: h.buildServeHolder(peer), id: id, sha: sha}
+	defer h.database.blobs.Protect(sha)()
+	if keys := x.listServedState(key); len(keys) > 0 {
+		x.renewLeases(keys, false)
+		return nil
+	}
+	return h.leaseServedState(key)
 }
 
 // A peer has one lease for each document that it fetches, whose sha is the hash of the state's blobs. The leases
