@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"bytes"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -77,6 +78,19 @@ func (f *objectFile) Close() error {
 		_ = f.body.Close() // Nothing was written.
 	}
 	f.body = nil
+	return nil
+}
+
+// checkTrailer verifies that the object is that of info, with a request of its own.
+func (f *objectFile) checkTrailer(info Info) error {
+	object, trailer := &objectFile{bucket: f.bucket, name: f.name}, make([]byte, trailerBytes)
+	defer object.Close()
+	if _, err := object.ReadAt(trailer, computeTrailerOffset(info.Length)); err != nil {
+		return err
+	}
+	if !bytes.Equal(trailer, encodeTrailer(info.Length, info.SHA256)) {
+		return fmt.Errorf("%w: the trailer of object %s does not match its name and length", ErrCorruption, f.name)
+	}
 	return nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"hash"
 	"io"
 	"io/fs"
 	"sync"
@@ -40,11 +41,14 @@ var errQuarantined = fmt.Errorf("%w: the file is quarantined", ErrCorruption)
 func (s *Store) Open(sha [32]byte) (*Reader, error) {
 	source := &chunkReader{store: s, sha: sha, cachedIndex: -1, release: s.protectObject(sha)}
 	err := source.openContent()
+	isRepairable := true
 	if errors.Is(err, errQuarantined) {
-		if err = s.reinstateReference(sha); err == nil {
+		err = s.reinstateReference(sha)
+		if isRepairable = err == nil; isRepairable {
 			err = source.openContent()
 		}
-	} else if errors.Is(err, ErrCorruption) {
+	}
+	if isRepairable && errors.Is(err, ErrCorruption) {
 		if err = s.repairContent(sha, err); err == nil {
 			err = source.openContent()
 		}
@@ -71,6 +75,12 @@ func (r *chunkReader) openContent() (err error) {
 	r.generation = shard.generation
 	shard.mutex.Unlock()
 	r.file, r.length, err = r.store.openContent(r.sha)
+	// readVerifiedChunk proves an object of one chunk before it returns a byte.
+	if object, isObject := r.file.(*objectFile); isObject && err == nil && r.length > chunkBytes {
+		if err = object.checkTrailer(Info{SHA256: r.sha, Length: r.length}); err != nil {
+			_ = object.Close()
+		}
+	}
 	return err
 }
 
@@ -190,6 +200,40 @@ type chunkReader struct {
 	buffer      []byte
 	cached      []byte
 	cachedIndex int64
+	// hash covers the first hashedCount chunks of an object.
+	hash        hash.Hash
+	hashedCount int64
+}
+
+// readVerifiedChunk also withholds the last chunk of an object that was read from its start, unless the content has its SHA-256.
+// The checksums of chunks fit any blob, and each response of a bucket may be that of another object.
+func (r *chunkReader) readVerifiedChunk(index int64) ([]byte, error) {
+	content, err := readChunk(r.file, r.buffer, index, r.length)
+	if _, isObject := r.file.(*objectFile); !isObject || err != nil {
+		return content, err
+	}
+	if index == 0 {
+		r.hash, r.hashedCount = sha256.New(), 0
+	}
+	if index != r.hashedCount {
+		return content, nil
+	}
+	isLast := (index+1)*chunkBytes >= r.length
+	if !isLast {
+		r.hash.Write(content)
+		r.hashedCount++
+		return content, nil
+	}
+	// A copy of the state keeps a repeated read of this chunk verified.
+	complete, err := r.hash.(hash.Cloner).Clone()
+	if err != nil {
+		return nil, err
+	}
+	complete.Write(content)
+	if actual := [32]byte(complete.Sum(nil)); actual != r.sha {
+		return nil, fmt.Errorf("%w: content has SHA-256 %x", ErrCorruption, actual)
+	}
+	return content, nil
 }
 
 // ReadAt relies on io.SectionReader to keep the range within the content.
@@ -201,10 +245,12 @@ func (r *chunkReader) ReadAt(destination []byte, offset int64) (int, error) {
 		position := offset + int64(count)
 		if index := position / chunkBytes; index != r.cachedIndex {
 			r.cachedIndex = -1
-			content, err := readChunk(r.file, r.buffer, index, r.length)
+			content, err := r.readVerifiedChunk(index)
 			if errors.Is(err, ErrCorruption) {
 				if err = r.repairAndReopen(err); err == nil {
-					content, err = readChunk(r.file, r.buffer, index, r.length)
+					if content, err = r.readVerifiedChunk(index); errors.Is(err, ErrCorruption) && r.hashedCount == index && index > 0 {
+						err = wrapUnavailable(err) // The object is intact, so an earlier response was wrong.
+					}
 				}
 			}
 			if err != nil {

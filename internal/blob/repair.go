@@ -55,7 +55,9 @@ func (s *Store) repairObject(reference *Reference, cause error) (wasDamaged bool
 	}
 	if err == nil {
 		if copyVerified(io.Discard, file, info) == nil {
-			return false, nil // Only the earlier response was wrong.
+			if err := object.checkTrailer(info); !errors.Is(err, ErrCorruption) {
+				return false, err // Without an error, only the earlier response was wrong.
+			}
 		}
 		patches = findPatches(file, info.SHA256)
 	} else if !errors.Is(err, ErrCorruption) {

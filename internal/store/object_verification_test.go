@@ -2,7 +2,10 @@ package store
 
 import (
 	"bytes"
+	"encoding/hex"
+	"errors"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -167,4 +170,63 @@ func TestObjectThatTheServerCannotReadIsDamaged(t *testing.T) {
 	requireEqual(t, "alarm is raised", f.store.Damage() != nil, true)
 	server.SetFault(objecttest.FaultNone)
 	f.requireContent("a", attachment, "content")
+}
+
+func TestObjectOfAnotherAttachmentIsNeverReturned(t *testing.T) {
+	const trailerBytes = 40
+	for name, test := range map[string]struct {
+		length, otherLength, readLength int
+		keepsTrailer                    bool
+	}{
+		"one chunk":                {1000, 1000, 10, false},
+		"equal lengths":            {200_000, 200_000, 200_000, false},
+		"range of a shorter one":   {300_000, 200_000, 100_000, false},
+		"range of a longer one":    {200_000, 300_000, 100_000, false},
+		"other chunks, whole read": {200_000, 200_000, 200_000, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			server := new(objecttest.Server)
+			f := openObjectFixture(t, vfs.NewCrashableMem(), server, 1)
+			attachment := f.putAttachments("a", "a", strings.Repeat("a", test.length))[0]
+			other := f.putAttachments("b", "a", strings.Repeat("b", test.otherLength))[0]
+			name, otherName := findObjectName(server, attachment.SHA256), findObjectName(server, other.SHA256)
+			server.UpdateObjects(func(objects map[string][]byte) {
+				wrong := bytes.Clone(objects[otherName])
+				if test.keepsTrailer {
+					copy(wrong[len(wrong)-trailerBytes:], objects[name][len(wrong)-trailerBytes:])
+				}
+				objects[name] = wrong
+			})
+			content, err := f.FetchAttachment(t.Context(), "a", attachment.SHA256)
+			if err == nil {
+				defer content.Close()
+				_, err = io.ReadFull(content, make([]byte, test.readLength))
+			}
+			if !errors.Is(err, blob.ErrCorruption) && !errors.Is(err, ErrCorruption) {
+				t.Fatalf("read error %v, expected corruption", err)
+			}
+			sought, _ := f.WatchSoughtAttachments()
+			requireEqual(t, "content to request from peers", sought, []SoughtAttachment{{"a", attachment.SHA256, attachment.Length}})
+			requireEqual(t, "alarm", f.store.Damage() != nil, true)
+			f.putAttachments("c", "a", strings.Repeat("a", test.length))
+			f.requireContent("a", attachment, strings.Repeat("a", test.length))
+		})
+	}
+}
+
+func TestDamagedTrailerOfAnObjectIsCorrected(t *testing.T) {
+	server, content := new(objecttest.Server), strings.Repeat("photo", 30_000)
+	f := openObjectFixture(t, vfs.NewCrashableMem(), server, 1)
+	attachment := f.putAttachments("a", "a", content)[0]
+	name := findObjectName(server, attachment.SHA256)
+	server.UpdateObjects(func(objects map[string][]byte) { objects[name] = objects[name][:len(objects[name])-1] })
+	for range 2 {
+		f.requireContent("a", attachment, content)
+		requireEqual(t, "count of the damaged and the corrected object", len(server.ListNames("objects/")), 2)
+	}
+}
+
+func findObjectName(server *objecttest.Server, sha [32]byte) string {
+	names := server.ListNames("objects/")
+	return names[slices.IndexFunc(names, func(name string) bool { return strings.Contains(name, hex.EncodeToString(sha[:])) })]
 }
