@@ -47,6 +47,8 @@ type observedSession struct {
 	// delivery is reported when the pull first has the changes that preceded the session, and again if its Unapplied changes.
 	delivery     readiness.Delivered
 	hasDelivered bool
+	// hasEndedBackfill is also set after a failure, which the next session retries.
+	hasEndedBackfill bool
 	// hasUnmergedDocuments tells that requested documents are outstanding.
 	hasUnmergedDocuments bool
 	// recordedDeferred and wasSettled describe the pull that recordUnrecovered has last stored.
@@ -216,17 +218,29 @@ func (o *sessionObserver) observeProgress(progress replicate.Progress) {
 	} else if slices.ContainsFunc(failures, o.lacksSpace) {
 		return
 	}
+	if err := o.endBackfill(failures, failureCount); err != nil {
+		l.node.logger.Warn("cannot store the end of the backfill", "database", l.settings.Database, "error", err)
+	}
 	if session.hasDelivered && unapplied == session.delivery.Unapplied {
 		return
 	}
 	session.hasDelivered, session.delivery.Unapplied = true, unapplied
-	if err := l.completeBackfill(session.subscriptionVersion); err != nil {
-		l.node.logger.Warn("cannot store the end of the backfill", "database", l.settings.Database, "error", err)
-	}
 	delivery := session.delivery
 	// Like a shared delivery, one that precedes the copy ends no recovery, and the gate pulls again.
 	delivery.IsShared = delivery.IsShared || delivery.Coverage == nil && l.attachments.awaitsRetentions(o.source)
 	l.gate.reportEvent(delivery)
+}
+
+// endBackfill follows each progress of a pull that has its initial changes, except for failureCount documents.
+func (o *sessionObserver) endBackfill(failures []replicate.Deferral, failureCount int) error {
+	if o.session.hasEndedBackfill {
+		return nil
+	}
+	isWaiting, err := o.link.defersRemovedDocument(failures, failureCount)
+	if o.session.hasEndedBackfill = !isWaiting; isWaiting || err != nil {
+		return err
+	}
+	return o.link.completeBackfill(o.session.subscriptionVersion)
 }
 
 // describeUnappliedRecords returns "" if none of totalCount records, of which listed are some, may withdraw access.

@@ -85,6 +85,20 @@ func (n *Node) applySubscription(database *store.Database, channels []string) er
 	return database.SetSubscription(channels)
 }
 
+// defersRemovedDocument reports whether a backfill has deferred a document that is still dropped or hidden here. A client would
+// believe its removal, which dates from the earlier subscription. listed are some of deferredCount documents.
+func (l *link) defersRemovedDocument(listed []replicate.Deferral, deferredCount int) (bool, error) {
+	if deferredCount == 0 {
+		return false, nil
+	}
+	if complete, err := readCompleteChannels(l.database); err != nil || complete == nil {
+		return false, err
+	}
+	return l.database.HasPendingRemoval(func(id string) bool {
+		return deferredCount > len(listed) || slices.ContainsFunc(listed, func(deferral replicate.Deferral) bool { return deferral.ID == id })
+	})
+}
+
 // completeBackfill follows a pull of the whole subscription from a server that vouched for it.
 // version is the subscriptionVersion of that pull.
 func (l *link) completeBackfill(version uint64) error {

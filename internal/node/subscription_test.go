@@ -2,9 +2,11 @@ package node_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/require"
 )
@@ -119,4 +121,39 @@ func TestDepotVouchesOnlyForBackfilledChannels(t *testing.T) {
 			t.Fatalf("status %+v, expected it to be caught up", status)
 		}
 	})
+}
+
+func TestDepotVouchesForNoChannelWhileItDefersADroppedDocument(t *testing.T) {
+	for _, documentCount := range []int{1, protocol.MaxReportedDeferred + 1} {
+		runFleetTest(t, func(t *testing.T, f *fleet) {
+			hub, _ := f.addHubPair()
+			link := node.Link{Database: databaseName, Upstreams: buildURLs(hub.name), Channels: []string{"crew", "other"}}
+			depot := f.add("depot", node.RoleDepot, link)
+			tablet := f.addTablet("tablet", "crew", "depot")
+			for index := range documentCount {
+				tablet.edit(fmt.Sprint("order-", index), "crew", tablet.storeAttachment(fmt.Append(nil, "pixels ", index)))
+			}
+			waitUntilQuiescent()
+			tablet.sync()
+			waitUntilQuiescent()
+			narrowed := link
+			narrowed.Channels = []string{"other"}
+			require.NoError(t, depot.SetLink(narrowed))
+			waitUntilQuiescent()
+			depot.requireHidden("order-0", false)
+
+			depot.SetAttachmentsPaused(true)
+			require.NoError(t, depot.SetLink(link))
+			waitUntilQuiescent()
+			depot.requireDocumentCount(0)
+			_, err := tablet.Sync(t.Context(), databaseName, nil)
+			tablet.requireDocumentCount(uint64(documentCount))
+			require.ErrorIs(t, err, node.ErrIncomplete)
+
+			depot.SetAttachmentsPaused(false)
+			waitUntilQuiescent()
+			tablet.sync()
+			tablet.requireDocumentCount(uint64(documentCount))
+		})
+	}
 }

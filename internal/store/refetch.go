@@ -118,6 +118,24 @@ func (h *Handle) ListDueRefetches(epoch uint64, afterID string, limit int) ([]st
 	return d.refetches.queries.extendWithDue(h.shard, ids, limit), err
 }
 
+// HasPendingRemoval reports whether an id that isSelected accepts is dropped or hidden, and still awaits an upstream's answer.
+// After the subscription has gained a channel, such a record may be that of a document which never left the channel.
+func (d *Database) HasPendingRemoval(isSelected func(id string) bool) (isFound bool, err error) {
+	var ids []string
+	d.refetches.mutex.RLock()
+	for id, marker := range d.refetches.ids {
+		if marker.isPending && isSelected(id) && !IsPendingRecordID(id) {
+			ids = append(ids, id)
+		}
+	}
+	d.refetches.mutex.RUnlock()
+	err = d.readHeaders(len(ids), func(index int) string { return ids[index] }, func(_ *reader, _ int, pointer *layout.Header) error {
+		isFound = isFound || pointer.Exists() && !pointer.IsVisible()
+		return nil
+	})
+	return isFound, err
+}
+
 // reportCorruptDocument logs err and marks id, so that the sync layer fetches it from a peer.
 func (d *Database) reportCorruptDocument(id string, err error) error {
 	err = fmt.Errorf("read document %q: %w", id, err)
