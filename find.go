@@ -212,7 +212,7 @@ func (db *DB) ListIndexes() ([]Index, error) {
 			indexes[number].Fields = append(indexes[number].Fields, field.Name)
 		}
 		if named.Filter != nil {
-			indexes[number].Filter = json.RawMessage(named.Filter.Text().Clone())
+			indexes[number].Filter = json.RawMessage(named.GetFilterText().Clone())
 		}
 	}
 	return indexes, err

@@ -112,6 +112,10 @@ type Definition struct {
 	Fields   []Field
 	// Filter is nil unless the index is partial.
 	Filter *selector.Selector
+	// ParseError is set for a stored partial index that this version cannot evaluate. Its Filter then matches nothing,
+	// and a query that names it must fail. text is its definition.
+	ParseError error
+	text       jsontext.Value
 }
 
 // New returns the index of fields. filter may be nil.
@@ -130,6 +134,27 @@ func New(fields []Field, filter *selector.Selector) *Definition {
 	}
 	d.ID, d.NameHash = ID(hashIdentity(selector.CollationVersion)), hashIdentity(nameVersion)
 	return d
+}
+
+// GetFilterText returns the filter of a partial index as it was defined.
+func (d *Definition) GetFilterText() jsontext.Value {
+	if d.ParseError != nil {
+		return findFilter(d.text)
+	}
+	return d.Filter.Text()
+}
+
+// findFilter returns nil unless the definition in text has a filter with a condition.
+func findFilter(text []byte) jsontext.Value {
+	var parsed definitionJSON[jsontext.Value]
+	if json.Unmarshal(text, &parsed) == nil {
+		for _, filter := range []jsontext.Value{parsed.Filter, parsed.Selector} {
+			if len(document.SplitMembers(filter)) > 0 {
+				return filter
+			}
+		}
+	}
+	return nil
 }
 
 // MayFilterConflicts reports whether the filter may test _conflicts, which the documents of stored entries lack.
@@ -165,8 +190,31 @@ func Parse(text []byte) (*Definition, error) {
 	return New(fields, filter), nil
 }
 
+// ParseStored is Parse for a definition that another database may have accepted. Ignoring a partial index would change the
+// result of a query that names it, so an invalid one is returned with a ParseError.
+func ParseStored(text []byte) (*Definition, error) {
+	definition, err := Parse(text)
+	if err == nil {
+		return definition, nil
+	}
+	if findFilter(text) == nil {
+		return nil, err
+	}
+	fields, fieldError := ParseFields(document.SplitMembers(text)["fields"])
+	if fieldError != nil {
+		fields = []Field{{Name: "_id", Path: selector.IDPath}}
+	}
+	emptyFilter, _ := selector.Parse([]byte(`{"_id":{"$exists":false}}`)) // valid
+	definition = New(fields, emptyFilter)
+	definition.ParseError, definition.text = err, bytes.Clone(text)
+	return definition, nil
+}
+
 // MarshalJSON returns {"fields":[...],"partial_filter_selector":{...}}.
 func (d *Definition) MarshalJSON() ([]byte, error) {
+	if d.ParseError != nil {
+		return bytes.Clone(d.text), nil
+	}
 	encoded := definitionJSON[[]Field]{Fields: d.Fields}
 	if d.Filter != nil {
 		encoded.Filter = d.Filter.Text()

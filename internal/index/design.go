@@ -55,7 +55,7 @@ func (d *Design) ListIndexes(designID string) []Named {
 // FindIndex returns the index called name, or nil.
 func (d *Design) FindIndex(name string) *Definition {
 	options := document.SplitMembers(d.views[name])["options"]
-	definition, _ := Parse(document.SplitMembers(options)["def"]) // an invalid view is no index
+	definition, _ := ParseStored(document.SplitMembers(options)["def"]) // an invalid view is no index
 	return definition
 }
 
@@ -83,7 +83,7 @@ func (d *Design) SetIndex(name string, definition *Definition) {
 // HasIndex reports whether the index called name is definition, with the same spelling and directions.
 func (d *Design) HasIndex(name string, definition *Definition) bool {
 	stored := d.FindIndex(name)
-	return stored != nil && stored.ID == definition.ID && slices.EqualFunc(stored.Fields, definition.Fields, func(a, b Field) bool {
+	return stored != nil && stored.ParseError == nil && stored.ID == definition.ID && slices.EqualFunc(stored.Fields, definition.Fields, func(a, b Field) bool {
 		return a.Name == b.Name && a.IsDescending == b.IsDescending
 	})
 }

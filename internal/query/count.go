@@ -60,7 +60,8 @@ func (r *CountRequest) selectIndex(defined []index.Named) (index.Named, error) {
 		if len(named) == 0 {
 			return index.Named{}, newError("invalid_index", "There is no index %s.", r.describePreferredIndex())
 		}
-		return slices.MinFunc(named, func(a, b index.Named) int { return cmp.Compare(a.DesignID, b.DesignID) }), nil // A local one has no DesignID.
+		// A local one has no DesignID.
+		return slices.MinFunc(named, func(a, b index.Named) int { return cmp.Compare(a.DesignID, b.DesignID) }), r.checkPreferredIndex(defined)
 	}
 	var best index.Named
 	bestRank := 0

@@ -45,6 +45,9 @@ func SelectPlan(defined []index.Named, request *Request) (*Plan, error) {
 		if slices.ContainsFunc(defined, func(n index.Named) bool { return n.DesignID == "" && request.prefers(n) }) {
 			usable = slices.DeleteFunc(usable, func(n index.Named) bool { return n.DesignID != "" && request.prefers(n) })
 		}
+		if err := request.checkPreferredIndex(defined); err != nil {
+			return nil, err
+		}
 		if preferred := slices.DeleteFunc(slices.Clone(usable), func(n index.Named) bool { return !request.prefers(n) }); len(preferred) > 0 {
 			usable = preferred
 		} else {
@@ -111,6 +114,15 @@ func selectsIDs(s *selector.Selector) bool {
 func (r *Request) prefers(named index.Named) bool {
 	return named.Name != "" && (r.DesignID != "" || r.IndexName != "") &&
 		(r.DesignID == "" || r.DesignID == named.DesignID) && (r.IndexName == "" || r.IndexName == named.Name)
+}
+
+// checkPreferredIndex refuses a request that names a partial index whose filter cannot be evaluated, unless a local index has that name.
+func (r *Request) checkPreferredIndex(defined []index.Named) error {
+	if slices.ContainsFunc(defined, func(n index.Named) bool { return r.prefers(n) && n.ParseError != nil }) &&
+		!slices.ContainsFunc(defined, func(n index.Named) bool { return r.prefers(n) && n.DesignID == "" }) {
+		return newError("invalid_index", "The partial index %s has a definition that Coppice cannot evaluate. The database's warnings have the cause.", r.describePreferredIndex())
+	}
+	return nil
 }
 
 func (r *Request) describePreferredIndex() string {

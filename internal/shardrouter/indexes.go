@@ -29,7 +29,7 @@ func NewIndexRow(named index.Named) IndexRow {
 // ParseIndexRows inverts NewIndexRow.
 func ParseIndexRows(rows []IndexRow) (defined []index.Named, _ error) {
 	for _, row := range rows {
-		definition, err := index.Parse(row.Definition)
+		definition, err := index.ParseStored(row.Definition)
 		if err != nil {
 			return nil, err
 		}

@@ -2,6 +2,7 @@
 package tasks
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -104,7 +105,13 @@ type Result struct {
 // ListWarnings names the content of database that has no effect.
 func ListWarnings(database *store.Database) []string {
 	warnings, err := edit.ListValidationWarnings(database.WithAccess(store.FullAccess))
-	if err != nil {
+	defined, indexError := database.ListIndexes()
+	for _, named := range defined {
+		if named.ParseError != nil {
+			warnings = append(warnings, fmt.Sprintf("queries that name the partial index %q of %q are refused: %v", named.Name, named.DesignID, named.ParseError))
+		}
+	}
+	if err = cmp.Or(err, indexError); err != nil {
 		warnings = append(warnings, fmt.Sprintf("the design documents cannot be read: %v", err))
 	}
 	return warnings
