@@ -42,6 +42,12 @@ func findAttachment(d *store.Document, revision revtree.RevisionID, name string)
 
 func (h *documentReader) getAttachment() error {
 	revision := h.getRevisionParameter("rev")
+	// As in CouchDB, If-Match can name the revision. Any other tag is a precondition on the content's ETag.
+	if _, err := document.ParseRevision(strings.Trim(h.request.Header.Get("If-Match"), `"`)); err == nil {
+		revision, err = h.getParentRevision(revtree.RevisionID{})
+		h.recordQueryError(err)
+		h.request.Header.Del("If-Match")
+	}
 	h.recordQueryError(document.ValidateID(h.documentID))
 	if h.queryError != nil {
 		return h.queryError

@@ -41,7 +41,8 @@ func wrapCORS(next http.Handler, origins []string) http.Handler {
 		}
 		if request.Method == http.MethodOptions && request.Header.Get("Access-Control-Request-Method") != "" {
 			header.Set("Access-Control-Allow-Methods", "GET, HEAD, POST, PUT, DELETE, COPY")
-			header.Set("Access-Control-Allow-Headers", "Accept, Authorization, Cache-Control, Content-Encoding, Content-Type, Destination, If-Match, If-None-Match, Range, X-Requested-With")
+			header.Set("Access-Control-Allow-Headers", "Accept, Authorization, Cache-Control, Content-Encoding, Content-MD5, Content-Type, Destination, "+
+				"If-Match, If-None-Match, If-Range, Last-Event-ID, Range, X-Requested-With")
 			header.Set("Access-Control-Max-Age", "600")
 			writer.WriteHeader(http.StatusNoContent)
 			return
