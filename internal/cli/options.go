@@ -116,16 +116,17 @@ func (g *globalOptions) newClient() (*client.Client, error) {
 		if options.URL, err = readServerURL(settings); err != nil {
 			return nil, err
 		}
+		options.TLS = address.BuildTLSConfig(settings.Data)
 	}
 	if path := flags.Lookup("token-file").Value.String(); path != "" {
 		options.Token, err = config.ReadTokenFile("--token-file", path)
 	} else if hasPasswordSource {
 		options.Password, err = settings.ReadAdminPassword()
 	}
-	if err != nil {
-		return nil, err
+	if err == nil && options.TLS == nil {
+		options.TLS, err = settings.TLS.LoadClientConfig()
 	}
-	if options.TLS, err = settings.TLS.LoadClientConfig(); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	c, err := client.New(options)

@@ -10,6 +10,7 @@ import (
 	"github.com/portmere/coppice/internal/config"
 	"github.com/portmere/coppice/internal/httpapi"
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/server/address"
 )
 
 // certificates holds the TLS files of a server, which can be replaced while it runs.
@@ -51,8 +52,14 @@ func (c *certificates) buildListenerConfig() *tls.Config {
 	}
 }
 
+func (c *certificates) publish(publisher *address.Publisher, logger *slog.Logger) {
+	if err := publisher.PublishCertificate(c.server.Load()); err != nil {
+		logger.Warn("cannot publish the certificate; commands on this machine need --config or --ca-file", "error", err)
+	}
+}
+
 // reloadOnSignals applies the files to new connections. Open ones are not affected.
-func (c *certificates) reloadOnSignals(ctx context.Context, signals <-chan os.Signal, n *node.Node, logger *slog.Logger) {
+func (c *certificates) reloadOnSignals(ctx context.Context, signals <-chan os.Signal, n *node.Node, publisher *address.Publisher, logger *slog.Logger) {
 	for {
 		select {
 		case <-signals:
@@ -65,6 +72,7 @@ func (c *certificates) reloadOnSignals(ctx context.Context, signals <-chan os.Si
 			continue
 		}
 		n.SetTLS(clientConfig)
+		c.publish(publisher, logger)
 		logger.Info("reloaded the certificates")
 	}
 }

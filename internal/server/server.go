@@ -126,6 +126,7 @@ func Run(ctx context.Context, settings config.Config, version string, logOutput 
 	serverURL := formatServerURL(settings, listener.Addr().(*net.TCPAddr))
 	publisher := &address.Publisher{Directory: settings.Data, URL: serverURL}
 	defer publisher.Close()
+	certificates.publish(publisher, logger)
 	publishError := publisher.Publish()
 	logger.Info("listening", "url", serverURL, "name", n.Name(), "role", settings.Role, "data", settings.Data,
 		"max_connections", options.maxConnections, "version", version)
@@ -141,7 +142,7 @@ func Run(ctx context.Context, settings config.Config, version string, logOutput 
 			}
 		})
 	}
-	group.Go(func() { certificates.reloadOnSignals(ctx, reloadSignals, n, logger) })
+	group.Go(func() { certificates.reloadOnSignals(ctx, reloadSignals, n, publisher, logger) })
 	group.Go(func() { handler.Run(ctx) })
 	for _, task := range tasks {
 		group.Go(func() { task(ctx, n) })

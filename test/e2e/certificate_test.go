@@ -80,6 +80,12 @@ func TestSIGHUPReloadsCertificates(t *testing.T) {
 	}
 	reload(tablet, "reloaded the certificates")
 	require.NoError(t, runSync())
+	// The command knows no authority.
+	command := clustertest.NewCommand(t, "status", "--data", hub.Config.Data)
+	command.Env = append(command.Env, "COPPICE_ADMIN_PASSWORD="+hub.Config.Admin.Password)
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Errorf("status with only --data: %v\n%s", err, output)
+	}
 
 	tlsConfig, err := files.LoadClientConfig()
 	require.NoError(t, err)
