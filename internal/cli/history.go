@@ -6,13 +6,13 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"os"
 	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/spf13/cobra"
 
 	"github.com/portmere/coppice/internal/client"
+	"github.com/portmere/coppice/internal/config"
 	"github.com/portmere/coppice/internal/edit"
 )
 
@@ -38,9 +38,9 @@ func newPolicyCommand(g *globalOptions) *cobra.Command {
 	}, func(ctx context.Context, c *client.Client, arguments []string) (err error) {
 		var policy, response jsontext.Value
 		if arguments[1] == "-" {
-			policy, err = io.ReadAll(g.command.InOrStdin())
+			policy, err = io.ReadAll(config.NewTextReader(g.command.InOrStdin()))
 		} else {
-			policy, err = os.ReadFile(arguments[1])
+			policy, err = config.ReadTextFile(arguments[1])
 		}
 		if err == nil {
 			err = policy.Format()

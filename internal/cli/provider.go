@@ -5,7 +5,6 @@ import (
 	"io"
 	"maps"
 	"net/http"
-	"os"
 	"slices"
 	"strings"
 
@@ -13,6 +12,7 @@ import (
 
 	"github.com/portmere/coppice/internal/auth/provider"
 	"github.com/portmere/coppice/internal/client"
+	"github.com/portmere/coppice/internal/config"
 )
 
 func newProviderCommand(g *globalOptions) *cobra.Command {
@@ -70,7 +70,7 @@ func newProviderSetCommand(g *globalOptions) *cobra.Command {
 				settings.GroupMap[mapping[:separator]] = mapping[separator+1:]
 			}
 			if authorityPath != "" {
-				authority, err := os.ReadFile(authorityPath)
+				authority, err := config.ReadTextFile(authorityPath)
 				if err != nil {
 					return err
 				}

@@ -71,7 +71,9 @@ func newUserSetCommand(g *globalOptions) *cobra.Command {
 func readNewPassword(command *cobra.Command) (string, error) {
 	var content []byte
 	var err error
-	if file, ok := command.InOrStdin().(*os.File); ok && term.IsTerminal(int(file.Fd())) {
+	file, isFile := command.InOrStdin().(*os.File)
+	isTyped := isFile && term.IsTerminal(int(file.Fd()))
+	if isTyped {
 		command.PrintErr("New password: ")
 		content, err = term.ReadPassword(int(file.Fd()))
 		command.PrintErrln()
@@ -81,9 +83,14 @@ func readNewPassword(command *cobra.Command) (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("read the password: %w", err)
 	}
-	password := strings.TrimRight(string(content), "\r\n")
-	if password == "" {
+	password, err := config.ParseSecret(content)
+	switch {
+	case err != nil:
+		return "", newExitError(exitUsage, "the input for the password %w", err)
+	case password == "":
 		return "", newExitError(exitUsage, "the password is empty; type it, pipe it in, or pass --keep-password")
+	case !isTyped && password != strings.TrimSpace(password):
+		return "", newExitError(exitUsage, "the password starts or ends with white space; remove that, or type the password at a terminal")
 	}
 	return password, nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 )
 
@@ -132,25 +133,37 @@ func (l *Link) ReadToken() (string, error) {
 
 // ReadTokenFile returns the one token in path, without the white space around it. Errors name key.
 func ReadTokenFile(key, path string) (string, error) {
-	content, err := ReadSecretFile(key, path)
+	content, err := ReadTextFile(path)
 	if err != nil {
-		return "", err
+		return "", newError(key, "%v", err)
 	}
-	words := strings.Fields(content)
+	words := strings.Fields(string(content))
 	if len(words) != 1 {
 		return "", newError(key, "file %s has %d words, expected one token", path, len(words))
 	}
 	return words[0], nil
 }
 
-// ReadSecretFile returns the content of path without its final line break.
-// Errors name key.
+// ParseSecret returns the only line of content that is not blank, or "" if there is none.
+func ParseSecret(content []byte) (string, error) {
+	lines := strings.FieldsFunc(string(content), func(r rune) bool { return r == '\r' || r == '\n' })
+	lines = slices.DeleteFunc(lines, func(line string) bool { return strings.TrimSpace(line) == "" })
+	if len(lines) > 1 {
+		return "", fmt.Errorf("has %d lines, expected only the secret", len(lines))
+	}
+	return strings.Join(lines, ""), nil
+}
+
+// ReadSecretFile applies ParseSecret to the file at path. Errors name key.
 func ReadSecretFile(key, path string) (string, error) {
-	content, err := readTextFile(path)
+	content, err := ReadTextFile(path)
 	if err != nil {
 		return "", newError(key, "%v", err)
 	}
-	secret := strings.TrimRight(string(content), "\r\n")
+	secret, err := ParseSecret(content)
+	if err != nil {
+		return "", newError(key, "file %s %v", path, err)
+	}
 	if secret == "" {
 		return "", newError(key, "file %s is empty", path)
 	}

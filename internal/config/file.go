@@ -23,7 +23,8 @@ func NewTextReader(reader io.Reader) io.Reader {
 	return transform.NewReader(reader, unicode.BOMOverride(transform.Nop))
 }
 
-func readTextFile(path string) ([]byte, error) {
+// ReadTextFile returns the content of a small file through NewTextReader.
+func ReadTextFile(path string) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -39,7 +40,7 @@ func readTextFile(path string) ([]byte, error) {
 // readFile overlays c with the TOML file at path. Relative paths resolve
 // against the file's directory.
 func (c *Config) readFile(path string) error {
-	content, err := readTextFile(path)
+	content, err := ReadTextFile(path)
 	if err != nil {
 		return newError("config", "%v", err)
 	}

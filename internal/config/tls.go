@@ -13,7 +13,15 @@ func (t *TLS) LoadCertificate() (*tls.Certificate, error) {
 	if t.Certificate == "" {
 		return nil, nil
 	}
-	certificate, err := tls.LoadX509KeyPair(t.Certificate, t.Key)
+	certificatePEM, err := ReadTextFile(t.Certificate)
+	if err != nil {
+		return nil, newError("tls.certificate", "%v", err)
+	}
+	keyPEM, err := ReadTextFile(t.Key)
+	if err != nil {
+		return nil, newError("tls.key", "%v", err)
+	}
+	certificate, err := tls.X509KeyPair(certificatePEM, keyPEM)
 	if err != nil {
 		return nil, newError("tls.certificate, tls.key", "%v", err)
 	}
@@ -31,7 +39,7 @@ func loadAuthorities(key, path string) (Authorities, error) {
 	if path == "" {
 		return nil, nil
 	}
-	content, err := readTextFile(path)
+	content, err := ReadTextFile(path)
 	if err != nil {
 		return nil, newError(key, "%v", err)
 	}
