@@ -95,8 +95,11 @@ func newImportBatch(c *client.Client, database string) *importBatch {
 
 func (b *importBatch) canAdd(entry *importEntry) bool {
 	isIndependent := !b.ids[entry.ID] || (entry.isReplicated || entry.isSibling) && b.byRevision[revisionKey{entry.ID, entry.Revision}] == nil
-	return isIndependent && entry.isReplicated == b.isReplicated &&
-		len(b.entries) < maxBatchDocuments && b.byteCount+len(entry.Text) <= maxBatchBytes
+	maxEntries, maxBytes := maxBatchDocuments, maxBatchBytes
+	if entry.isSibling { // Neither a sync nor a kill may find a part of a document's leaves.
+		maxEntries, maxBytes = maxExtendedBatchDocuments, maxExtendedBatchBytes
+	}
+	return isIndependent && entry.isReplicated == b.isReplicated && len(b.entries) < maxEntries && b.byteCount+len(entry.Text) <= maxBytes
 }
 
 func (b *importBatch) add(entry *importEntry) {
@@ -231,8 +234,8 @@ func (b *importBatch) writeEntries(ctx context.Context, entries []*importEntry, 
 	if len(entries) == 0 {
 		return nil
 	}
-	// A large entry is alone in its batch.
-	if entry := entries[0]; len(entry.Text) > maxInlineBytes && entry.ID != "" && !strings.HasPrefix(entry.ID, document.LocalPrefix) {
+	// A large entry is alone in its batch, unless it has siblings.
+	if entry := entries[0]; len(entries) == 1 && len(entry.Text) > maxInlineBytes && entry.ID != "" && !strings.HasPrefix(entry.ID, document.LocalPrefix) {
 		return b.writeMultipart(ctx, entry, newEdits)
 	}
 	request := fmt.Appendf(make([]byte, 0, b.byteCount+len(entries)+32), `{"new_edits":%t,"docs":[`, newEdits)

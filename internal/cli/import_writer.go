@@ -14,6 +14,9 @@ const (
 	maxBatchDocuments  = 1000
 	maxBatchBytes      = 2 << 20
 	maxBatchesInFlight = 4
+	// The further leaves of its last document extend a batch up to these sizes, which are within the limits of _bulk_docs.
+	maxExtendedBatchDocuments = 10_000
+	maxExtendedBatchBytes     = 64 << 20
 	// maxBytesInFlight keeps the command well within a server's memory for requests. A larger batch is sent alone.
 	maxBytesInFlight = 16 << 20
 )
@@ -69,7 +72,11 @@ func (w *importWriter) add(ctx context.Context, record dump.Record, isReplicated
 
 // mustWaitFor reports whether a batch in flight must end before record is queued.
 func (w *importWriter) mustWaitFor(record dump.Record) bool {
-	byteCount := max(len(record.Text), maxBatchBytes)
+	byteCount := len(record.Text)
+	if w.filling != nil {
+		byteCount += w.filling.byteCount
+	}
+	byteCount = max(byteCount, maxBatchBytes)
 	for _, b := range w.inFlight {
 		if byteCount += b.byteCount; byteCount > maxBytesInFlight || b.ids[record.ID] {
 			return true

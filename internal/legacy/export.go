@@ -19,9 +19,16 @@ func HasRegister(exported *revtree.Routing, channels []string) bool {
 
 // MergeExport merges the routing that release 0.4.0 has exported with the leaf id, which state has just received.
 // The channels depend on all leaves, so each one derives the migrated assignments anew. isFinal is set on a hub.
-func MergeExport(state *revtree.State, id revtree.RevisionID, exported *revtree.Routing, isFinal bool) {
+// While state lacksLeaves of the export, the register alone decides, because the first line may be a former crew's.
+func MergeExport(state *revtree.State, id revtree.RevisionID, exported *revtree.Routing, isFinal, lacksLeaves bool) {
 	mergeExportedRegister(state, exported)
-	stored, derived := state.Routing(), DeriveRouting(DescribeState(state), nil, isFinal)
+	tree := DescribeState(state)
+	stored, derived := state.Routing(), DeriveRouting(tree, nil, isFinal)
+	if r := tree.readRegister(); lacksLeaves && r.number > 0 {
+		for index := range derived.Assignments {
+			derived.Assignments[index].Channels = r.channels
+		}
+	}
 	derived.Deletions = nil
 	if counter := exported.DeleteConflictCounter; counter > 0 || exported.Ancestry != nil && exported.Ancestry.IsDeleted {
 		isOpen := counter%2 == 1 || exported.Ancestry != nil && exported.Ancestry.IsDeleted

@@ -37,7 +37,7 @@ func (h *Handle) applyImportedEdit(t *transaction, c *change, edit *Edit) (revtr
 	if !wasHidden && ancestry != nil && ancestry.DocumentID == c.id {
 		h.mergeAncestry(t, c, ancestry, writerEntries)
 	}
-	h.mergeExportedRegister(c, edit)
+	h.mergeExportedRegister(t, c, edit)
 	c.state.ExtendChannelHistory(c.state.Routing().History)
 	if c.state.Digest() != previousDigest {
 		t.noteOwnEdit(c, revtree.Result{Changed: true})

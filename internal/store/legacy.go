@@ -62,9 +62,10 @@ func (h *Handle) routeOldExport(t *transaction, c *change, edit *Edit, added *re
 	return h.routeStockEdit(t, c, edit, added)
 }
 
-func (h *Handle) mergeExportedRegister(c *change, edit *Edit) {
-	if d := h.database; h.hasExportedRegister(edit) {
-		legacy.MergeExport(c.state, edit.Path[0], edit.Routing, !d.isTablet() && !d.isDownstream())
+func (h *Handle) mergeExportedRegister(t *transaction, c *change, edit *Edit) {
+	if d, ancestry := h.database, edit.Routing.Ancestry; h.hasExportedRegister(edit) {
+		lacksLeaves := ancestry != nil && !ancestry.AppliesTo(ancestry.DocumentID, c.state, t.buildPrunedLookup(c))
+		legacy.MergeExport(c.state, edit.Path[0], edit.Routing, !d.isTablet() && !d.isDownstream(), lacksLeaves)
 	}
 }
 
