@@ -14,6 +14,7 @@ import (
 
 	"github.com/portmere/coppice/internal/node/uploads"
 	"github.com/portmere/coppice/internal/notify"
+	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -107,7 +108,7 @@ func (n *Node) checkReplication(ctx context.Context, database *store.Database, i
 	}
 	isCovered = true
 	for index, id := range ids {
-		isCovered = isCovered && (n.options.Role == RoleTablet || replicas.Covers(id, sequences[index]))
+		isCovered = isCovered && (n.options.Role == RoleTablet || replicas.Covers(id, sequences[index]) && coversStates(&replicas, database.ListRecordSequences(id)))
 	}
 	if isFullReplica(n.options.Role, database.Subscription()) {
 		return isCovered, nil, nil
@@ -126,6 +127,10 @@ func (n *Node) checkReplication(ctx context.Context, database *store.Database, i
 		}
 	}
 	return isCovered, retry, nil
+}
+
+func coversStates(replicas *protocol.Replicas, states []store.StateSequence) bool {
+	return !slices.ContainsFunc(states, func(state store.StateSequence) bool { return !replicas.Covers(state.ID, state.Sequence) })
 }
 
 // checkAcknowledgement tells whether the latest server of l holds each of ids. It fails if that has refused one.

@@ -129,3 +129,15 @@ func TestDisplacedCreationIsNotReplicated(t *testing.T) {
 		}
 	})
 }
+
+func TestForwardedStockPushIsNotReplicatedWithoutItsAttachment(t *testing.T) {
+	runWithTwoHubs(t, func(t *testing.T, f *fleet, _, hub2 *member) {
+		depot := f.addForeignDepot()
+		depot.SetAttachmentsPaused(true)
+		depot.pushStockCreation(depot.storeAttachment([]byte("photo")))
+		requireNotReplicated(t, depot.waitUntilReplicated("order", time.Minute), true)
+		depot.SetAttachmentsPaused(false)
+		require.NoError(t, depot.waitUntilReplicated("order", 2*time.Minute))
+		hub2.requireGenerations("order", 1)
+	})
+}

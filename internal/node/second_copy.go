@@ -19,39 +19,44 @@ type secondCopyWaits struct {
 	timedOutSequence uint64
 }
 
-// WaitForSecondCopy returns when a peer or upstream has answered for the present states of the documents ids.
+// WaitForSecondCopy returns when a peer or upstream has the present states of the documents ids, with their attachments and pending records.
 // It returns at once on a tablet, without a continuous session, and while the servers lag by more than secondCopyTimeout.
 func (n *Node) WaitForSecondCopy(ctx context.Context, database *store.Database, ids []string) {
 	l := n.getLink(database.Name())
-	if n.options.Role == RoleTablet || l == nil || l.database != database || l.isShardLink() || l.watchSecondCopy(database.DurableSequence()) == nil {
+	if n.options.Role == RoleTablet || l == nil || l.database != database || l.isShardLink() {
 		return
 	}
-	sequence, timeout := database.FindLastSequence(ids), time.After(secondCopyTimeout)
-	for progress := l.watchSecondCopy(sequence); progress != nil; progress = l.watchSecondCopy(sequence) {
+	states, timeout := database.ListStateSequences(ids), time.After(secondCopyTimeout)
+	for progress := l.watchSecondCopy(states); progress != nil; progress = l.watchSecondCopy(states) {
 		select {
 		case <-progress:
 		case <-ctx.Done():
 			return
 		case <-timeout:
 			l.mutex.Lock()
-			l.secondCopy.timedOutSequence = max(l.secondCopy.timedOutSequence, sequence)
+			for _, state := range states {
+				l.secondCopy.timedOutSequence = max(l.secondCopy.timedOutSequence, state.Sequence)
+			}
 			l.mutex.Unlock()
 			return
 		}
 	}
 }
 
-// watchSecondCopy returns nil if no wait for sequence is needed, and otherwise a channel that is closed when that may have changed.
-func (l *link) watchSecondCopy(sequence uint64) <-chan struct{} {
+// watchSecondCopy returns nil if no wait for states is needed, and otherwise a channel that is closed when that may have changed.
+func (l *link) watchSecondCopy(states []store.StateSequence) <-chan struct{} {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	isConnected, acknowledged := false, uint64(0)
 	for _, r := range l.listSessionsLocked() {
-		if !r.isPolled && r.tracker != nil {
-			isConnected, acknowledged = true, max(acknowledged, r.tracker.acknowledged.Sequence)
+		if r.isPolled || r.tracker == nil {
+			continue
+		} else if coversStates(&r.tracker.acknowledged, states) {
+			return nil
 		}
+		isConnected, acknowledged = true, max(acknowledged, r.tracker.acknowledged.Sequence)
 	}
-	if !isConnected || acknowledged >= sequence || acknowledged < l.secondCopy.timedOutSequence {
+	if !isConnected || acknowledged < l.secondCopy.timedOutSequence {
 		return nil
 	}
 	return l.node.replicaChanges.Watch()

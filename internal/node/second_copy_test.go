@@ -5,7 +5,10 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/bubbletest"
+	"github.com/portmere/coppice/test/require"
 )
 
 // measureSecondCopyWait writes id, and returns the duration of WaitForSecondCopy.
@@ -56,4 +59,44 @@ func TestSlowUpstreamDelaysOnlyOneWriteUntilItHasCaughtUp(t *testing.T) {
 			}
 		}
 	})
+}
+
+// pushStockCreation stores a replicated creation of "order" in the channel "crew".
+func (m *member) pushStockCreation(attachments ...revtree.Attachment) {
+	m.fleet.t.Helper()
+	m.fleet.setGrant("stock", crewChannels, crewChannels)
+	results, err := m.getDatabase().WithAccess(store.Access{Name: "stock", Read: crewChannels, Write: crewChannels}).Write([]store.Edit{{
+		ID: "order", Path: []revtree.RevisionID{revtree.NewHashedRevisionID(1, [16]byte{1})},
+		Channels: crewChannels, Body: []byte(`{"channels":["crew"]}`), Attachments: attachments,
+	}})
+	require.NoError(m.fleet.t, err)
+	require.NoError(m.fleet.t, results[0].Err)
+}
+
+func TestSecondCopyIncludesTheAttachmentAndThePendingRecord(t *testing.T) {
+	for _, serverName := range []string{"hub-2", "foreign"} {
+		t.Run(serverName, func(t *testing.T) {
+			runWithTwoHubs(t, func(t *testing.T, f *fleet, hub, _ *member) {
+				f.addForeignDepot()
+				server := f.members[serverName]
+				hub.SetAttachmentsPaused(true)
+				server.SetAttachmentsPaused(true)
+				waitUntilQuiescent()
+				server.pushStockCreation(server.storeAttachment([]byte("photo")))
+				requireWait := func(expected time.Duration) {
+					t.Helper()
+					startTime := time.Now()
+					if server.WaitForSecondCopy(t.Context(), server.getDatabase(), []string{"order"}); time.Since(startTime) != expected {
+						t.Fatalf("the server has waited for %v, expected %v", time.Since(startTime), expected)
+					}
+				}
+				requireWait(2 * time.Second)
+				hub.SetAttachmentsPaused(false)
+				server.SetAttachmentsPaused(false)
+				waitUntilQuiescent()
+				requireWait(0)
+				hub.requireGenerations("order", 1)
+			})
+		})
+	}
 }
