@@ -255,7 +255,7 @@ func (r *uploadRecorder) isRetentionAnnounced() bool {
 }
 
 // noteOnDemandNodes records what peer has announced before any change is merged. It replaces the
-// sessions of l, which may be nil, whose servers have not been told.
+// sessions of every shard of l, which may be nil, whose servers have not been told.
 func (n *Node) noteOnDemandNodes(database *store.Database, l *link, peer *protocol.Hello) error {
 	if !peer.HasOnDemandNodes {
 		return nil
@@ -268,6 +268,13 @@ func (n *Node) noteOnDemandNodes(database *store.Database, l *link, peer *protoc
 	if l == nil {
 		return nil
 	}
+	for _, member := range l.members {
+		member.replaceUnannouncedSessions()
+	}
+	return nil
+}
+
+func (l *link) replaceUnannouncedSessions() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, r := range l.listSessionsLocked() {
@@ -276,5 +283,4 @@ func (n *Node) noteOnDemandNodes(database *store.Database, l *link, peer *protoc
 		}
 	}
 	l.followReplicasLocked()
-	return nil
 }

@@ -96,13 +96,10 @@ func alignRecordID(recordID string, s shard.Shard) string {
 func (d *Database) AlignPendingRecords() error {
 	for _, entry := range d.pending.listAll() {
 		record := entry.PendingRecord
-		if record.ID = alignRecordID(entry.ID, d.partitioning.findShard(entry.DocumentID)); record.ID == entry.ID || entry.IsDiscarded {
+		if record.ID = alignRecordID(entry.ID, d.partitioning.findShard(entry.DocumentID)); record.ID == entry.ID {
 			continue
 		}
-		push, err := d.loadPush(&entry.PendingRecord)
-		if err == nil {
-			err = d.storeRecord(&record, push) // The old record pins the blobs.
-		}
+		err := d.copyRecord(&entry, &record)
 		if err == nil {
 			err = d.deleteRecord(&entry)
 		}
@@ -111,4 +108,16 @@ func (d *Database) AlignPendingRecords() error {
 		}
 	}
 	return d.WaitUntilDurable()
+}
+
+// copyRecord stores the push of source, or its mark as discarded, as target.
+func (d *Database) copyRecord(source *pendingEntry, target *PendingRecord) error {
+	if source.IsDiscarded {
+		return d.writeRecord(target, nil, nil)
+	}
+	push, err := d.loadPush(&source.PendingRecord)
+	if err != nil {
+		return err
+	}
+	return d.storeRecord(target, push) // The old record pins the blobs.
 }

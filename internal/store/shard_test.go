@@ -77,3 +77,22 @@ func TestCheckFindsADocumentOfAnotherShard(t *testing.T) {
 		t.Errorf("CheckInvariants() = %q, %v, expected one problem with order-2", report.Problems, err)
 	}
 }
+
+func TestConversionKeepsPushesDiscarded(t *testing.T) {
+	hub := newHub(t)
+	pushEdits := func(expected error) {
+		for index := range 8 {
+			edit := newStockEdit(t, []string{"office"}, "1-a")
+			edit.ID = fmt.Sprint("order-", index)
+			require.ErrorIs(t, pushStockEdit(hub.db.WithAccess(buildAccess("crew")), edit), expected)
+		}
+	}
+	pushEdits(ErrForbidden)
+	for _, record := range hub.db.ListPendingRecords() {
+		require.NoError(t, hub.db.DiscardPendingRecord(record.ID))
+	}
+	hub.db.partitioning = newPartitioning(shard.Layout{Database: hub.db.Name(), Count: 4}, hub.db.Name())
+	require.NoError(t, hub.db.AlignPendingRecords())
+	pushEdits(ErrPushDiscarded)
+	requireEqual(t, "record count", hub.db.CountPendingRecords(), 0)
+}

@@ -73,3 +73,24 @@ func TestJoiningReplicaConfirmsNoWrite(t *testing.T) {
 		}
 	})
 }
+
+func TestEveryShardLearnsOfAGatewaysFirstOnDemandClient(t *testing.T) {
+	runConfiguredShardScenario(t, configuration{ShardCount: 4}, func(t *testing.T, f *shardFleet) {
+		tablet := f.servers[len(f.servers)-1]
+		tablet.losePower()
+		tablet.link.OnDemand = true
+		tablet.startProcess()
+		time.Sleep(time.Minute)
+		replicaCount := 0
+		for _, hub := range f.hubs {
+			for _, name := range hub.process.node.Store().DatabaseNames() {
+				if database, err := hub.process.node.Store().Database(name); err == nil && database.HasOnDemandNodes() {
+					replicaCount++
+				}
+			}
+		}
+		if replicaCount != 8 {
+			t.Errorf("%d replicas retain removed attachments, expected 8", replicaCount)
+		}
+	})
+}
