@@ -10,6 +10,15 @@ import (
 // IsEmpty reports whether c has no member and no attachment, as a plain tombstone.
 func (c Content) IsEmpty() bool { return len(c.Attachments) == 0 && computeKey(c.Body) == "{}" }
 
+// SelectMember returns a content that has only the top-level member name of c, if that exists.
+func (c Content) SelectMember(name string) Content {
+	source, selected := &node{value: c.Body}, &node{value: []byte("{}")}
+	source.split()
+	selected.split()
+	selected.setChild(name, source.getChild(name).encode())
+	return Content{Body: selected.encode()}
+}
+
 // ListEdits returns the changes from before to after. Base is the former value, and Winner the new one.
 func (p *Policy) ListEdits(before, after Content) []Change {
 	return p.ListChanges(before, after, before)

@@ -20,6 +20,8 @@ type ancestry struct {
 	members map[*vertex]bool
 	// gaps are the members with an unknown parent.
 	gaps []*vertex
+	// resolutions are the members that a client has merged.
+	resolutions []*vertex
 }
 
 func (g *Graph) newAncestry(head *vertex) *ancestry {
@@ -55,8 +57,13 @@ func (a *ancestry) addBranch(b branch) {
 		if !v.hasAllParents {
 			a.gaps = append(a.gaps, v)
 		}
+		if v.isResolution() {
+			a.resolutions = append(a.resolutions, v)
+		}
 	}
 }
+
+func (v *vertex) isResolution() bool { return v.kind == ManualMerge }
 
 // isRedundant reports whether b adds only automatic merges, and so no edit.
 func (b branch) isRedundant() bool {
@@ -89,6 +96,11 @@ func (a *ancestry) findBases(b branch) []*vertex {
 		return !v.followsResolution && (slices.Contains(b.forks, v) || slices.Contains(a.heads, v) ||
 			slices.ContainsFunc(v.children, func(child *vertex) bool { return isUnshared(child) && a.members[child] }))
 	}) {
+		return nil
+	}
+	// A resolution on each side has decided the conflict between the bases. Against their merge, each decision would remove the other's.
+	if len(bases) > 1 && slices.ContainsFunc(b.exclusive, (*vertex).isResolution) &&
+		slices.ContainsFunc(a.resolutions, isUnshared) {
 		return nil
 	}
 	slices.SortFunc(bases, func(left, right *vertex) int { return right.id.Compare(left.id) })

@@ -228,12 +228,15 @@ func (g *Graph) cacheSnapshot(v *vertex, snapshot []byte) {
 
 // isHashOf reports whether the id of v is that of a revision with snapshot.
 func (v *vertex) isHashOf(snapshot []byte) bool {
+	content, _, ok := decodeSnapshot(snapshot)
+	return ok && (v.hasContentID(content, false) || v.hasContentID(content, true))
+}
+
+// hasContentID reports whether the id of v is that of a revision with content and isDeleted.
+func (v *vertex) hasContentID(content fieldmerge.Content, isDeleted bool) bool {
 	var parent revtree.RevisionID
 	if len(v.parents) > 0 {
 		parent = v.parents[0].id
 	}
-	content, _, ok := decodeSnapshot(snapshot)
-	return ok && slices.ContainsFunc([]bool{false, true}, func(isDeleted bool) bool {
-		return MatchesContentID(v.id, document.ComputeRevisionID(parent, isDeleted, content.Body, content.Attachments))
-	})
+	return MatchesContentID(v.id, document.ComputeRevisionID(parent, isDeleted, content.Body, content.Attachments))
 }

@@ -101,12 +101,15 @@ func decodeMergedInto(leaf *revtree.Leaf) revtree.RevisionID {
 	return revtree.RevisionID{}
 }
 
+// IsMergeTombstone reports whether leaf is a result of BuildTombstone, which ends a branch and deletes no document.
+func IsMergeTombstone(leaf *revtree.Leaf) bool { return !decodeMergedInto(leaf).IsZero() }
+
 // HashUnmarkedTombstones identifies the tombstones that name no merge. A stock client may have copied their
 // branches into any other leaf. It returns 0 if there are none.
 func HashUnmarkedTombstones(leaves []*revtree.Leaf) uint64 {
 	var ids []revtree.RevisionID
 	for _, leaf := range leaves {
-		if leaf.Deleted && decodeMergedInto(leaf).IsZero() {
+		if leaf.Deleted && !IsMergeTombstone(leaf) {
 			ids = append(ids, leaf.ID)
 		}
 	}

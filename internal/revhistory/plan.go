@@ -30,10 +30,15 @@ type Merge struct {
 
 // PlanMerge merges into the winner every live loser that isEligible accepts and that merges with certainty,
 // in leaf order and as one revision. It returns nil if there is none, or if the result would exceed a limit.
+// In a delete conflict it returns the result of planDeletion.
 func (g *Graph) PlanMerge(conditions Conditions, isEligible func(loser *revtree.Leaf) bool) *Merge {
 	winner := g.leaves[0]
-	if !g.policy.AutoMerge || conditions.HasDeleteConflict || !slices.Equal(winner.Channels, conditions.Channels) ||
-		winner.Body == nil || winner.ID.Generation() >= revtree.MaxGeneration-1 {
+	switch {
+	case !g.policy.AutoMerge || winner.ID.Generation() >= revtree.MaxGeneration-1:
+		return nil
+	case conditions.HasDeleteConflict:
+		return g.planDeletion()
+	case !slices.Equal(winner.Channels, conditions.Channels) || winner.Body == nil:
 		return nil
 	}
 	winnerVertex := g.vertices[winner.ID]
@@ -73,6 +78,28 @@ func (g *Graph) PlanMerge(conditions Conditions, isEligible func(loser *revtree.
 		merge.Tombstones = append(merge.Tombstones, BuildTombstone(loser, id))
 	}
 	return merge
+}
+
+// planDeletion deletes the live leaves if they add only automatic merges to the branches that clients have deleted.
+// Without those merges the document would have no live leaf. Otherwise it returns nil.
+func (g *Graph) planDeletion() *Merge {
+	deleted := &ancestry{graph: g, members: make(map[*vertex]bool)}
+	for _, leaf := range g.leaves {
+		if leaf.Deleted && leaf.Body != nil && !IsMergeTombstone(leaf) {
+			deleted.addBranch(deleted.findBranch(g.vertices[leaf.ID]))
+		}
+	}
+	var parents []revtree.RevisionID
+	var tombstones []revtree.Leaf
+	for _, leaf := range append(g.leaves[:1:1], g.listLosers()...) {
+		if !deleted.findBranch(g.vertices[leaf.ID]).isRedundant() {
+			return nil
+		}
+		body := []byte("{}")
+		parents = append(parents, leaf.ID)
+		tombstones = append(tombstones, revtree.Leaf{ID: document.ComputeRevisionID(leaf.ID, true, body, nil), Deleted: true, Body: body})
+	}
+	return &Merge{Leaf: tombstones[0], Winner: parents[0], Losers: parents[1:], Tombstones: tombstones[1:]}
 }
 
 // listLosers returns the live leaves after the winner.

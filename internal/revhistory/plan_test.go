@@ -182,3 +182,62 @@ func BenchmarkMergeDisjointBranches(b *testing.B) {
 		})
 	}
 }
+
+// resolveConflict keeps body in place of the two live leaves of r.
+func (r *replica) resolveConflict(body string) {
+	leaves := r.state.Leaves()
+	losers, leaf := []revtree.RevisionID{leaves[1].ID}, buildLeaf(r.t, leaves[0].ID, false, body)
+	leaf.ID = MarkRevisionID(leaf.ID, ManualMerge, losers)
+	r.writeRevisions(&Merge{leaf, leaves[0].ID, losers, []revtree.Leaf{BuildTombstone(losers[0], leaf.ID)}})
+}
+
+// buildSharedConflict returns two replicas that both have a mergeable conflict.
+func buildSharedConflict(t *testing.T) (hub, tablet *replica) {
+	hub, tablet = forkReplicas(t, `{"a":0,"b":0}`)
+	hub.editWinner(`{"a":1,"b":0}`)
+	tablet.editWinner(`{"a":0,"b":1}`)
+	hub.pullState(tablet)
+	tablet.pullState(hub)
+	return hub, tablet
+}
+
+func TestOppositeResolutionsStayAConflict(t *testing.T) {
+	hub, tablet := buildSharedConflict(t)
+	hub.resolveConflict(`{"a":1,"b":0}`)
+	tablet.resolveConflict(`{"a":0,"b":1}`)
+	if hub.pullState(tablet); hub.planMerge() != nil {
+		t.Errorf("merged into %s, expected a conflict", hub.planMerge().Leaf.Body)
+	}
+}
+
+func TestDeletionThatHasSeenEveryEditEndsAnAutomaticMerge(t *testing.T) {
+	deleteWinner := func(r *replica) {
+		r.writeRevisions(&Merge{Winner: r.getWinnerID(), Leaf: buildLeaf(r.t, r.getWinnerID(), true, `{}`)})
+	}
+	for name, test := range map[string]struct {
+		run       func(hub, tablet *replica)
+		isDeleted bool
+	}{
+		"after a resolution": {func(_, tablet *replica) { tablet.resolveConflict(`{"a":2}`); deleteWinner(tablet) }, true},
+		"of both leaves":     {func(_, tablet *replica) { deleteWinner(tablet); deleteWinner(tablet) }, true},
+		"of one leaf":        {func(_, tablet *replica) { deleteWinner(tablet) }, false},
+		"beside a later edit": {func(hub, tablet *replica) {
+			hub.editWinner(`{"a":3}`)
+			deleteWinner(tablet)
+			deleteWinner(tablet)
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			hub, tablet := buildSharedConflict(t)
+			hub.writeRevisions(hub.planMerge())
+			test.run(hub, tablet)
+			hub.pullState(tablet)
+			if plan := hub.buildGraph().PlanMerge(Conditions{HasDeleteConflict: true}, acceptLoser); plan != nil {
+				hub.writeRevisions(plan)
+			}
+			if count := hub.state.LiveLeafCount(); (count == 0) != test.isDeleted {
+				t.Errorf("%d live leaves, expected a deletion: %t", count, test.isDeleted)
+			}
+		})
+	}
+}

@@ -44,6 +44,14 @@ func (u unprunedGraph) mergeLoser(
 	for descendant := range common {
 		bases = slices.DeleteFunc(bases, func(id revtree.RevisionID) bool { return id != descendant && u.ancestors[descendant][id] })
 	}
+	hasOwnResolution := func(ids ...revtree.RevisionID) bool {
+		return slices.ContainsFunc(slices.Collect(maps.Keys(u.collectAncestors(ids...))), func(id revtree.RevisionID) bool {
+			return !common[id] && GetMergeKind(id) == ManualMerge
+		})
+	}
+	if len(bases) > 1 && hasOwnResolution(heads...) && hasOwnResolution(loser) {
+		return merged, false
+	}
 	base := u.contents[bases[0]]
 	for index := 1; index < len(bases); index++ {
 		if base, ok = u.mergeLoser(policy, bases[:index], base, bases[index]); !ok {

@@ -3,8 +3,6 @@ package revhistory
 import (
 	"slices"
 
-	"github.com/go-json-experiment/json/jsontext"
-
 	"github.com/portmere/coppice/internal/fieldmerge"
 	"github.com/portmere/coppice/internal/revtree"
 )
@@ -53,7 +51,7 @@ func (g *Graph) listRecorded() []*vertex {
 		heads = append(heads, g.vertices[leaf.ID])
 	}
 	recorded := slices.DeleteFunc(g.traverse(heads, func(v *vertex) []*vertex { return v.parents }), func(v *vertex) bool {
-		return !v.hasRecord || v.leaf != nil && !decodeMergedInto(v.leaf).IsZero()
+		return !v.hasRecord || v.leaf != nil && IsMergeTombstone(v.leaf)
 	})
 	slices.SortFunc(recorded, func(left, right *vertex) int { return right.id.Compare(left.id) })
 	return recorded
@@ -87,19 +85,4 @@ func (g *Graph) buildRow(v *vertex) (row Row, before, after fieldmerge.Content, 
 	isVisible = g.canRead == nil || hasAfter && (!after.IsEmpty() || row.HasChanges && !before.IsEmpty())
 	row.HasChanges = row.HasChanges && hasAfter
 	return row, before, after, isVisible
-}
-
-// PlanRevert returns the body of the winner without the changes in the row of revision; see fieldmerge.Policy.Revert.
-// ok is false if there is no such row, or if it has no changes.
-func (g *Graph) PlanRevert(revision revtree.RevisionID) (body []byte, skipped []jsontext.Pointer, ok bool) {
-	v := g.vertices[revision]
-	if !slices.Contains(g.listRecorded(), v) {
-		return nil, nil, false
-	}
-	row, before, after, isVisible := g.buildRow(v)
-	if !isVisible || !row.HasChanges {
-		return nil, nil, false
-	}
-	body, skipped = g.policy.Revert(getContent(g.leaves[0]), before, after)
-	return body, skipped, true
 }

@@ -71,9 +71,14 @@ func (d *Database) scheduleMerge(id string, arrived ...revtree.RevisionID) {
 	}
 }
 
+// hasMergeCandidate reports whether revhistory.Graph.PlanMerge may find work in state.
+func hasMergeCandidate(state *revtree.State) bool {
+	return state.LiveLeafCount() > 1 || state.HasDeleteConflict()
+}
+
 // scheduleMergeOf follows the commit of c, which has history.
 func (d *Database) scheduleMergeOf(c *change) {
-	if !d.mergesAutomatically() || c.history.isAutomatic || c.state.LiveLeafCount() < 2 {
+	if !d.mergesAutomatically() || c.history.isAutomatic || !hasMergeCandidate(c.state) {
 		return
 	}
 	var arrived []revtree.RevisionID
@@ -190,7 +195,7 @@ func (d *Database) mergeConflict(id string, access Access, isImmediate bool) (se
 			return err
 		}
 		isEligible := func(leaf *revtree.Leaf) bool { return recentLeaves[leaf.ID].IsZero() }
-		if c.state.LiveLeafCount() < 2 || !isEligible(c.state.Winner()) || !d.isServed(c.state.CurrentChannels()) || !access.buildRoutingAccess().MayEdit(c.state.Routing()) {
+		if !hasMergeCandidate(c.state) || !isEligible(c.state.Winner()) || !d.isServed(c.state.CurrentChannels()) || !access.buildRoutingAccess().MayEdit(c.state.Routing()) {
 			return nil
 		}
 		history, err := t.reader.loadHistory(id, c.state)

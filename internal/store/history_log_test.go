@@ -159,3 +159,17 @@ func BenchmarkMergeOf2000Branches(b *testing.B) {
 		requireEqual(b, "has merged", sequence != 0, true)
 	}
 }
+
+func TestAutomaticMergeDoesNotOutlastAConcurrentDeletion(t *testing.T) {
+	hub, tablet := newMergingHub(t, 2, FullAccess), newFixture(t)
+	copyDocument(t, hub.Handle, tablet.Handle, "a", true)
+	hub.db.MergeUploadedConflicts([]string{"a"})
+	for _, leaf := range tablet.getLeaves("a") {
+		tablet.apply(Edit{ID: "a", Parent: leaf, Deleted: true})
+	}
+	requireEqual(t, "HasLiveConflict", copyDocument(t, tablet.Handle, hub.Handle, "a", false).HasLiveConflict, true)
+	hub.db.MergeUploadedConflicts([]string{"a"})
+	require.NoError(t, hub.db.WaitUntilDurable())
+	info := hub.db.Info()
+	requireEqual(t, "document and conflict counts", []uint64{info.DocumentCount, info.ConflictCount}, []uint64{0, 0})
+}

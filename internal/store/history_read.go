@@ -9,6 +9,7 @@ import (
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/revhistory"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/routing"
 	"github.com/portmere/coppice/internal/store/kv"
 	"github.com/portmere/coppice/internal/store/layout"
 )
@@ -120,18 +121,33 @@ func (h *Handle) PlanRevert(id string, revision revtree.RevisionID) (edit Edit, 
 	} else if history.tree.IsConflicted() {
 		return edit, nil, ErrConflict
 	}
-	winner := history.tree.leaves[0]
-	body, skipped, isFound := history.PlanRevert(revision)
-	if edit = (Edit{ID: id, Parent: winner.ID, Body: body}); !isFound {
-		return edit, nil, fmt.Errorf("%w: the history of document %q has no changes of revision %s", ErrNotFound, id, revision)
+	current := history.selectRevertParent(revision)
+	revert, isFound := history.PlanRevert(revision, current)
+	if edit = (Edit{ID: id, Parent: current.ID, Body: revert.Body, Deleted: revert.IsDeletion}); !isFound {
+		return edit, nil, fmt.Errorf("%w: this server's history of document %q lacks the changes of revision %s", ErrNotFound, id, revision)
 	}
-	if winner.Deleted && winner.ID != revision {
-		return edit, nil, fmt.Errorf("%w: document %q is deleted; revert %s first", ErrConflict, id, winner.ID)
+	if current.Deleted && current.ID != revision {
+		return edit, nil, fmt.Errorf("%w: document %q is deleted; revert %s first", ErrConflict, id, current.ID)
 	}
-	edit.Deleted = revision.Generation() == 1 && string(body) == "{}" && len(winner.Attachments) == 0
-	for _, attachment := range winner.Attachments {
-		edit.AttachmentStubs = append(edit.AttachmentStubs, AttachmentStub{Name: attachment.Name})
+	for index := 0; index < len(current.Attachments) && !edit.Deleted; index++ {
+		edit.AttachmentStubs = append(edit.AttachmentStubs, AttachmentStub{Name: current.Attachments[index].Name})
 	}
 	edit.Channels, err = document.ValidateBody(edit.Body)
-	return edit, skipped, err
+	return edit, revert.Skipped, err
+}
+
+// selectRevertParent returns the live winner, or else the deletion, preferably revision. A tombstone that has ended a longer branch may win instead.
+func (history documentHistory) selectRevertParent(revision revtree.RevisionID) *revtree.Leaf {
+	candidates := history.tree.leaves
+	if !candidates[0].Deleted {
+		return candidates[0]
+	}
+	marks := history.tree.Routing().Deletions
+	deletions := slices.DeleteFunc(slices.Clone(candidates), func(leaf *revtree.Leaf) bool {
+		return !slices.Contains(marks, routing.Deletion{Revision: leaf.ID.RoutingRevision()})
+	})
+	if len(deletions) > 0 {
+		candidates = deletions
+	}
+	return candidates[max(0, slices.IndexFunc(candidates, func(leaf *revtree.Leaf) bool { return leaf.ID == revision }))]
 }

@@ -142,7 +142,7 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 	if merged.Changed {
 		c.mergedBy, c.hasOwnEdit = h, c.hasOwnEdit || !batch.FromUpstream
 		c.history.noteMerge(h, batch)
-		result.HasLiveConflict = c.state.LiveLeafCount() > 1
+		result.HasLiveConflict = hasMergeCandidate(c.state)
 	}
 	result.Changed, result.HasSupersededLeaf = merged.Changed, merged.HasSupersededLeaf
 	if merged.Changed && !batch.FromUpstream && (c.state.LeafCount() > 1 || len(c.state.ChannelHistory()) > len(c.state.Winner().Channels)) {
