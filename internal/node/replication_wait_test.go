@@ -132,6 +132,7 @@ func TestDisplacedCreationIsNotReplicated(t *testing.T) {
 
 func TestForwardedStockPushIsNotReplicatedWithoutItsAttachment(t *testing.T) {
 	runWithTwoHubs(t, func(t *testing.T, f *fleet, _, hub2 *member) {
+		hub2.edit("earlier", "other")
 		depot := f.addForeignDepot()
 		depot.SetAttachmentsPaused(true)
 		depot.pushStockCreation(depot.storeAttachment([]byte("photo")))

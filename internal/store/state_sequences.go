@@ -10,16 +10,17 @@ type StateSequence struct {
 
 // ListStateSequences returns the present states of the documents ids and of their pending records, which together hold
 // every acknowledged write to them. An unreadable document has DurableSequence.
-func (d *Database) ListStateSequences(ids []string) []StateSequence {
-	states := make([]StateSequence, len(ids))
-	for index, id := range ids {
-		states[index] = StateSequence{id, d.DurableSequence()}
-		states = append(states, d.ListRecordSequences(id)...)
+func (d *Database) ListStateSequences(ids []string) (states []StateSequence) {
+	for _, id := range ids {
+		states = append(states, StateSequence{id, d.DurableSequence()})
 	}
 	_ = d.readHeaders(len(ids), func(index int) string { return ids[index] }, func(_ *reader, index int, pointer *layout.Header) error {
 		states[index].Sequence = pointer.Sequence
 		return nil
 	})
+	for _, id := range ids {
+		states = append(states, d.ListRecordSequences(id)...)
+	}
 	return states
 }
 
