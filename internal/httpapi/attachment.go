@@ -27,12 +27,8 @@ func findAttachment(d *store.Document, revision revtree.RevisionID, name string)
 		}
 		revision = winner.ID
 	}
-	for _, leaf := range d.State.DescendantLeaves(revision) {
-		for _, attachment := range leaf.Attachments {
-			if attachment.Name == name && (leaf.ID == revision || attachment.RevisionPosition <= revision.Generation()) {
-				return attachment, nil
-			}
-		}
+	if attachment, isFound := store.FindAttachmentAt(d.State, revision, name); isFound {
+		return attachment, nil
 	}
 	if d.State.Leaf(revision) == nil {
 		return revtree.Attachment{}, errMissing

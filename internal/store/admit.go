@@ -58,13 +58,19 @@ func (a *leafAdmitter) buildOptions(admitContent func(added []*revtree.Leaf) err
 
 func (a *leafAdmitter) chargeGrowth() { a.quota.chargeGrowth(a.change.state.Size()) }
 
-// admitWrittenLeaves pins the attachments that edit uploaded. Its stubs are referenced already.
+// admitWrittenLeaves pins the attachments that edit uploaded, and corrects their positions. Its stubs are referenced already.
 func (a *leafAdmitter) admitWrittenLeaves(added []*revtree.Leaf, edit *Edit) error {
 	if len(added) == 0 {
 		return nil
 	}
 	if err := a.admitLostStubs(edit); err != nil {
 		return err
+	}
+	if edit.Path != nil {
+		correctRevisionPositions(a.change.state, added[0], edit.Path)
+	}
+	if edit.Routing != nil && len(added[0].Attachments) > 0 && a.handle.isTrusted() {
+		a.transaction.noteImportedAttachments()
 	}
 	var uploaded, missing []revtree.Attachment
 	for _, attachment := range edit.Attachments {

@@ -34,7 +34,8 @@ func (d *Database) getRetention() time.Duration {
 // HasOnDemandNodes reports whether NoteOnDemandNodes was ever called.
 func (st *settingsStore) HasOnDemandNodes() bool { return st.settings.Load().HasOnDemandNodes }
 
-// rollbackTimeKey holds the Unix time at which the database last recovered from a restore or an old disk, or was rebuilt without its latest settings.
+// rollbackTimeKey holds the Unix time at which the database last recovered from a restore or an old disk, was rebuilt without its latest settings,
+// or imported an export with attachments.
 const rollbackTimeKey = "attachments/rollback-time"
 
 // mayHaveOnDemandNodes also holds for AttachmentRetention after a rollback, which may have undone NoteOnDemandNodes.
@@ -58,6 +59,14 @@ func (d *Database) updateRollbackTime() MetadataEntry {
 	seconds := time.Now().Unix()
 	d.onDemand.rollbackSeconds.Store(seconds)
 	return MetadataEntry{Key: rollbackTimeKey, Value: binary.AppendUvarint(nil, uint64(seconds))}
+}
+
+// noteImportedAttachments treats an import as a rollback, because an export does not tell whether its source had on-demand nodes.
+func (t *transaction) noteImportedAttachments() {
+	if d := t.database; !d.HasOnDemandNodes() {
+		entry := d.updateRollbackTime()
+		t.batch.Set(d.space.AppendKey(nil, layout.KindMetadata, entry.Key), entry.Value)
+	}
 }
 
 func (d *Database) loadRollbackTime() error {

@@ -81,3 +81,19 @@ func TestRestoredHubRetainsAttachmentsForOnDemandNodesThatItHasForgotten(t *test
 		restored.requireFiles()
 	})
 }
+
+func TestImportedDatabaseRetainsAttachmentsForOnDemandNodesOfItsSource(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
+		hub := openFixture(t, Options{Directory: fixtureDirectory, FS: vfs.NewMem(), Profile: ProfileServer})
+		photo := hub.putBlob("photo", "content")
+		leaf := &revtree.Leaf{ID: parsePath(t, "1-a")[0], Channels: []string{"crew"}}
+		hub.apply(Edit{
+			ID: "a", Path: []revtree.RevisionID{leaf.ID}, Body: []byte(`{"channels":["crew"]}`), Channels: leaf.Channels,
+			Attachments: []revtree.Attachment{photo}, Routing: new(revtree.State).ExportRouting(leaf, func(string) bool { return true }),
+		})
+		hub.reopen()
+		hub.putAttachments("a", "crew")
+		require.NoError(t, hub.db.Compact(t.Context()))
+		hub.requireFiles(photo)
+	})
+}
