@@ -81,7 +81,7 @@ func (h *Handle) admitChange(server routing.Server, c *change, push routing.Push
 		for _, access := range former {
 			access.Name = h.access.Name
 			other := h.replay.admitPush(server, access, c.state.Routing(), h.reconcilePush(c, push, transfer, access))
-			if other.Reason == routing.ReasonNone && h.combinesGrantsToRead(c, access, other.State.Channels()) {
+			if other.Reason == routing.ReasonNone && (h.combinesGrantsToRead(c, access, other.State.Channels()) || h.exposesStoredContent(c, push, other.State.Channels())) {
 				continue
 			}
 			// The sender gets no removal in a channel that it requests and the history lacks. Adding it would combine the two
@@ -116,6 +116,15 @@ func (h *Handle) combinesGrantsToRead(c *change, former Access, channels []strin
 	return !former.WriteAll && !h.read.MeetsCurrentChannels(c.previous.Channels) && slices.ContainsFunc(channels, func(channel string) bool {
 		return h.read.Contains([]byte(channel)) && !slices.Contains(former.Write, channel)
 	})
+}
+
+// exposesStoredContent reports whether a move of c to channels by push would show a device content that it may never have had:
+// a leaf that push does not replace, or the history of a document whose revision ids its present grants reveal.
+// A depot is trusted with every channel that it has held.
+func (h *Handle) exposesStoredContent(c *change, push routing.Push, channels []string) bool {
+	gainsRead := c.previous.Exists() && !h.read.MeetsCurrentChannels(c.previous.Channels) &&
+		slices.ContainsFunc(channels, func(channel string) bool { return h.read.Contains([]byte(channel)) })
+	return gainsRead && !push.IsFromDepot && (!push.HasEveryEdit || h.database.KeepsHistory() && h.read.MeetsHistory(c.previous.Channels))
 }
 
 // buildRefusal returns a RefusalError. If reason concerns a new channel among requested, the error names it.
