@@ -7,6 +7,8 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strconv"
+	"strings"
 
 	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/internal/config"
@@ -81,9 +83,22 @@ func describeError(err error) string {
 	case errors.Is(err, context.Canceled):
 		return "interrupted"
 	case remote.GetStatusCode(err) == http.StatusUnauthorized && !errors.As(err, new(*exitError)):
-		return err.Error() + "\nPass the node's --config or --data, or set COPPICE_ADMIN_PASSWORD or COPPICE_TOKEN."
+		return escapeControls(err.Error()) + "\nPass the node's --config or --data, or set COPPICE_ADMIN_PASSWORD or COPPICE_TOKEN."
 	}
-	return err.Error()
+	return escapeControls(err.Error())
+}
+
+// escapeControls keeps the stored text that a server's reason may quote from controlling the terminal.
+func escapeControls(message string) string {
+	var escaped strings.Builder
+	for _, r := range message {
+		if strconv.IsPrint(r) || r == '\n' || r == '\t' {
+			escaped.WriteRune(r)
+		} else {
+			escaped.WriteString(strings.Trim(strconv.QuoteRune(r), "'"))
+		}
+	}
+	return escaped.String()
 }
 
 // errIncompleteResponse marks a response that has begun, and so cannot carry the cause of its failure.

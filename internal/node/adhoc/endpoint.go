@@ -24,6 +24,8 @@ type resolvedEndpoint struct {
 	local           *store.Database
 	serverURL, name string
 	isCoppice       bool
+	// isOwn tells that the database is on this node, whether or not it is opened as local.
+	isOwn bool
 	// isAssumed tells that the server was not probed, so that isCoppice may be wrong.
 	isAssumed bool
 	// usesCouchProtocol rules out the native protocol even if isCoppice.
@@ -43,19 +45,23 @@ func (m *Manager) resolveEndpoints(ctx context.Context, request Request) (source
 	if target, err = m.resolveEndpoint(ctx, request.Target, request.CreateTarget); err != nil {
 		return source, target, fmt.Errorf("target %s: %w", request.Target.redact(), err)
 	}
-	if source.local != nil && source.local == target.local {
+	if source.isOwn && target.isOwn && source.name == target.name {
 		err = fmt.Errorf("%w: source and target are the same database", ErrInvalidRequest)
 	}
 	return source, target, err
 }
 
 func (m *Manager) resolveEndpoint(ctx context.Context, endpoint Endpoint, create bool) (resolved resolvedEndpoint, err error) {
-	resolved = resolvedEndpoint{Endpoint: endpoint, name: endpoint.URL}
+	resolved = resolvedEndpoint{Endpoint: endpoint, name: endpoint.URL, isOwn: true}
 	if endpoint.isRemote() {
 		if err := resolved.parseURL(); err != nil {
 			return resolved, err
 		}
-		if isSelf, err := m.probeServer(ctx, &resolved, create); err != nil || !isSelf {
+		if resolved.isOwn, err = m.probeServer(ctx, &resolved, create); err != nil || !resolved.isOwn {
+			return resolved, err
+		}
+		// A local database has full access, so any other credential reaches this node as it would another.
+		if isAdmin, err := m.probeAdmin(ctx, &resolved); err != nil || !isAdmin {
 			return resolved, err
 		}
 	}
@@ -127,6 +133,19 @@ func (m *Manager) probeServer(ctx context.Context, e *resolvedEndpoint, create b
 		}
 	}
 	return welcome.Instance == m.options.InstanceID && e.isCoppice, err
+}
+
+// probeAdmin tells whether the credential of e is that of a server admin.
+func (m *Manager) probeAdmin(ctx context.Context, e *resolvedEndpoint) (isAdmin bool, err error) {
+	var session struct {
+		User struct {
+			Roles []string `json:"roles"`
+		} `json:"userCtx"`
+	}
+	if err = m.callServer(ctx, e, http.MethodGet, "_session", "", &session); replicate.IsRefusal(err) {
+		return false, nil // A proxy may not expose the path.
+	}
+	return slices.Contains(session.User.Roles, "_admin"), err
 }
 
 func (m *Manager) callServer(ctx context.Context, e *resolvedEndpoint, method, escapedPath, body string, reply any) error {

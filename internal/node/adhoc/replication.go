@@ -31,7 +31,8 @@ type Endpoint struct {
 	Headers http.Header `json:"headers"`
 }
 
-func (e Endpoint) isRemote() bool { return strings.Contains(e.URL, "://") }
+// isRemote includes a malformed URL, which may hold a password. No database name has either character.
+func (e Endpoint) isRemote() bool { return strings.ContainsAny(e.URL, ":@") }
 
 func (e Endpoint) redact() string {
 	if e.isRemote() {
