@@ -45,10 +45,18 @@ func (a *Authenticator) selectCookieName(request *http.Request) string {
 		return SessionCookieName
 	}
 	digest := a.computeDigest("cookie name", "")
-	if name := consoleCookiePrefix + hex.EncodeToString(digest[:4]); isConsole || len(request.CookiesNamed(name)) > 0 {
+	if name := consoleCookiePrefix + hex.EncodeToString(digest[:4]); isConsole || len(request.CookiesNamed(name)) > 0 && mayBeConsoleLink(request) {
 		return name
 	}
 	return SessionCookieName
+}
+
+// mayBeConsoleLink tells a download link or an image, which cannot set a header, from the request of an app's script.
+// If the browser does not state the mode, an app's session takes precedence.
+func mayBeConsoleLink(request *http.Request) bool {
+	mode := request.Header.Get("Sec-Fetch-Mode")
+	return request.Method == http.MethodGet && strings.Trim(request.URL.Path, "/") != "_session" &&
+		(mode == "navigate" || mode == "no-cors" || mode == "" && len(request.CookiesNamed(SessionCookieName)) == 0)
 }
 
 // LogIn verifies a password or a token and sets the session cookie.
