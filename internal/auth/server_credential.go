@@ -46,6 +46,12 @@ func ParseServerCredential(text string) (credential ServerCredential, isValid bo
 	return credential, errors.Join(queryError, numberError, versionError, ValidateName(credential.Name)) == nil
 }
 
+// HasKnownKey tells whether records, the database DatabaseName, has the signing key of c.
+func (c ServerCredential) HasKnownKey(records *store.Database) bool {
+	key, _ := readRecord[keyRecord](records.WithAccess(store.FullAccess), keyPrefix+c.KeyID)
+	return key.exists()
+}
+
 // CheckNotRevoked fails if records, the database DatabaseName, says that c or its signing key was revoked.
 func (c ServerCredential) CheckNotRevoked(records *store.Database) error {
 	handle := records.WithAccess(store.FullAccess)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/remote"
@@ -11,7 +12,7 @@ import (
 	"github.com/portmere/coppice/internal/store"
 )
 
-// peerNamePrefix, in the metadata of authDatabase, is followed by a peer's URL. The value is the name that it last had.
+// peerNamePrefix, in the metadata of authDatabase, is followed by the URL of a peer or a source of credentials. The value is the name that it last had.
 const peerNamePrefix = "link/peer-name/"
 
 // DescribeCredential returns the auth.ServerCredential that this node states to other servers, or "".
@@ -22,10 +23,23 @@ func (n *Node) DescribeCredential() string {
 	return ""
 }
 
-// checkPeerCredential fails if the server is a revoked peer, or a revoked source of credentials. It reads
-// authDatabase only if that has changed.
+// A serverIdentity is what the server of one session has stated about itself.
+type serverIdentity struct {
+	url, name  string
+	credential auth.ServerCredential
+	// isStated tells that credential is set.
+	isStated bool
+}
+
+func (o *sessionObserver) getServerIdentity() serverIdentity {
+	server := serverIdentity{url: o.session.serverURL, name: o.session.delivery.Server}
+	server.credential, server.isStated = auth.ParseServerCredential(transport.GetServerCredential(o.session.conn))
+	return server
+}
+
+// checkPeerCredential fails if the server of the session is revoked. It reads authDatabase only if that has changed.
 func (o *sessionObserver) checkPeerCredential() error {
-	if !o.isPeer && o.link.settings.Database != authDatabase {
+	if o.link.node.options.Role == RoleTablet {
 		return nil
 	}
 	// A hub that has become a gateway stays among the configured peers of its successors.
@@ -39,24 +53,69 @@ func (o *sessionObserver) checkPeerCredential() error {
 		return err
 	}
 	o.session.checkedAuthSequence = records.DurableSequence()
-	credential, isStated := auth.ParseServerCredential(transport.GetServerCredential(o.session.conn))
-	if isStated {
-		err = credential.CheckNotRevoked(records)
+	return o.checkServer(records, o.getServerIdentity())
+}
+
+// checkServer fails if records says that server is revoked. It may run beside the session.
+func (o *sessionObserver) checkServer(records *store.Database, server serverIdentity) (err error) {
+	isSource := o.link.settings.Database == authDatabase
+	// The upstream of a further database may belong to another fleet, which has its own names.
+	if server.isStated && (o.isPeer || isSource || server.credential.HasKnownKey(records)) {
+		err = server.credential.CheckNotRevoked(records)
 	}
-	if err != nil || !o.isPeer {
+	if err != nil || !o.isPeer && !isSource {
 		return err
 	}
-	if err := auth.CheckNotRevoked(records, o.session.delivery.Server); err != nil {
-		return err
+	key := peerNamePrefix + remote.RedactURL(server.url)
+	previousName, err := records.GetMetadata(key)
+	if !o.isPeer {
+		err = nil // The name is stored again.
+	} else if err == nil {
+		err = auth.CheckNotRevoked(records, server.name)
 	}
 	// A peer without a token, or of an older version, must not shed its revocation by changing its name.
-	key := peerNamePrefix + remote.RedactURL(o.session.serverURL)
-	previousName, err := records.GetMetadata(key)
-	if err == nil && !isStated && previousName != nil {
+	if err == nil && o.isPeer && !server.isStated && previousName != nil {
 		err = auth.CheckNotRevoked(records, string(previousName))
 	}
-	if name := cmp.Or(credential.Name, o.session.delivery.Server); err == nil && name != string(previousName) {
+	if name := cmp.Or(server.credential.Name, server.name); err == nil && name != string(previousName) {
 		_ = records.PutMetadataLazily(store.MetadataEntry{Key: key, Value: []byte(name)}) // A hub on a full disk must sync.
 	}
 	return err
+}
+
+// watchServer closes the connection of the session once its server is revoked, because an idle session would
+// otherwise merge one more batch. The next Hello reports the cause.
+func (o *sessionObserver) watchServer() (stop func()) {
+	l, server, conn := o.link, o.getServerIdentity(), o.session.conn
+	if l.node.options.Role == RoleTablet {
+		return func() {}
+	}
+	stopped := make(chan struct{})
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		select {
+		case <-l.node.linksStarted: // The last link creates authDatabase.
+		case <-stopped:
+			return
+		}
+		records, err := l.node.store.Database(authDatabase)
+		if err != nil {
+			return // A store that has failed ends the session.
+		}
+		watcher := records.Watch(nil)
+		defer watcher.Close()
+		for o.checkServer(records, server) == nil {
+			select {
+			case <-watcher.C:
+			case <-stopped:
+				return
+			}
+		}
+		l.requestExchange(server.url, false)
+		_ = conn.Close()
+	})
+	return func() {
+		close(stopped)
+		watching.Wait()
+	}
 }

@@ -58,6 +58,8 @@ type observedSession struct {
 	unrecoveredHashes []uint64
 	// checkedAuthSequence is the state of authDatabase in which the server was last found unrevoked.
 	checkedAuthSequence uint64
+	// stopWatch is the result of watchServer, or nil.
+	stopWatch func()
 }
 
 // observeSessions extends the callbacks of client, whose servers are urls of group.
@@ -86,6 +88,12 @@ func (l *link) observeSessions(client *replicate.Client, group *serverGroup, url
 				return err
 			}
 			return onHello(peer)
+		}
+		options.OnEnd = func() {
+			if stop := o.session.stopWatch; stop != nil {
+				o.session.stopWatch = nil
+				stop()
+			}
 		}
 		options.OnProgress = func(progress replicate.Progress) {
 			o.observeProgress(progress)
@@ -133,6 +141,7 @@ func (o *sessionObserver) observeHello(peer *protocol.Hello) error {
 		l.requestExchange(o.session.serverURL, false)
 		return err
 	}
+	o.session.stopWatch = o.watchServer()
 	if err := o.checkSubscription(peer); err != nil {
 		return err
 	}

@@ -36,6 +36,8 @@ type Options struct {
 
 	// OnHello runs before anything is merged. An error refuses the session; see RefusalError.
 	OnHello func(peer *protocol.Hello) error
+	// OnEnd follows each session of a Client, also one that has had no Hello.
+	OnEnd func()
 	// OnAcknowledgement reports what is durable on the peer.
 	OnAcknowledgement func(*protocol.Acknowledgement)
 	// OnProgress reports every change of progress. Calls are serialized.

@@ -114,6 +114,9 @@ func (s *session) start(parent context.Context, conn net.Conn, onEnd func(Result
 }
 
 func (s *session) run(ctx context.Context, conn net.Conn) (Result, error) {
+	if s.options.OnEnd != nil {
+		defer s.options.OnEnd()
+	}
 	return waitForEnd(func(onEnd func(Result, error)) { s.start(ctx, conn, onEnd) })
 }
 
