@@ -113,32 +113,47 @@ func (f *editFinder) loadLookup(v *vertex) *fieldmerge.Lookup {
 	return lookup
 }
 
-// findEdit follows value, which leaf has at path, through the ancestors that have it too.
+// findEdit follows value, which leaf has at path, through the ancestors that have it too. Of several revisions
+// that have set it, it returns the latest: a merged branch may have kept the value from before a change and its reversal.
 func (f *editFinder) findEdit(leaf *vertex, path jsontext.Pointer, value jsontext.Value) *Edit {
 	key := editKey{leaf, path}
-	isVisited := make(map[*vertex]bool)
-	for v := leaf; f.edits[key] == nil; {
-		isVisited[v] = true
-		edit, earlier := &Edit{v.id, v.provenance}, v
-		isExact := v.hasAllParents
-		for _, ancestor := range v.parents {
-			for f.loadLookup(ancestor) == nil && len(ancestor.parents) > 0 {
-				ancestor, isExact = ancestor.parents[0], false
-			}
-			if lookup := f.loadLookup(ancestor); lookup == nil {
-				isExact = false
-			} else if !isVisited[ancestor] && lookup.HasValue(path, value) {
-				earlier = ancestor
-				break
-			}
-		}
-		if earlier == v {
-			if !isExact {
-				edit.Author, edit.TimeMillis = "", 0
-			}
-			f.edits[key] = edit
-		}
-		v = earlier
+	if edit := f.edits[key]; edit != nil {
+		return edit
 	}
-	return f.edits[key]
+	var latest *Edit
+	isVisited := map[*vertex]bool{leaf: true}
+	for queue := []*vertex{leaf}; len(queue) > 0; queue = queue[1:] {
+		v := queue[0]
+		sources, isExact := f.listSources(v, path, value)
+		for _, source := range sources {
+			if !isVisited[source] {
+				isVisited[source], queue = true, append(queue, source)
+			}
+		}
+		// Wrong records may form a cycle, in which every revision has a source.
+		if len(sources) == 0 && (latest == nil || v.id.Compare(latest.Revision) > 0) || latest == nil && len(queue) == 1 {
+			if latest = (&Edit{v.id, v.provenance}); !isExact {
+				latest.Author, latest.TimeMillis = "", 0
+			}
+		}
+	}
+	f.edits[key] = latest
+	return latest
+}
+
+// listSources returns, for each parent of v, its nearest ancestor with a known content, if that has value at path.
+// isExact tells that the contents of all parents are known.
+func (f *editFinder) listSources(v *vertex, path jsontext.Pointer, value jsontext.Value) (sources []*vertex, isExact bool) {
+	isExact = v.hasAllParents
+	for _, ancestor := range v.parents {
+		for f.loadLookup(ancestor) == nil && len(ancestor.parents) > 0 {
+			ancestor, isExact = ancestor.parents[0], false
+		}
+		if lookup := f.loadLookup(ancestor); lookup == nil {
+			isExact = false
+		} else if lookup.HasValue(path, value) {
+			sources = append(sources, ancestor)
+		}
+	}
+	return sources, isExact
 }

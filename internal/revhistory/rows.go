@@ -68,8 +68,11 @@ func (g *Graph) buildRow(v *vertex) (row Row, before, after fieldmerge.Content, 
 		row.HasChanges = hasAfter
 		return row, fieldmerge.Content{Body: []byte("{}")}, after, g.canRead == nil || hasAfter && !after.IsEmpty()
 	}
-	// The walk passes only revisions that have no row of their own.
-	for ancestor := v; len(ancestor.parents) > 0 && (ancestor == v || !ancestor.hasRecord); {
+	// The walk passes revisions that have no row, and those of the same uploader whose rows lack their changes.
+	isSpanned := func(ancestor *vertex) bool {
+		return !ancestor.hasRecord || hasAfter && row.UploadedBy != "" && ancestor.provenance.UploadedBy == row.UploadedBy
+	}
+	for ancestor := v; len(ancestor.parents) > 0 && (ancestor == v || isSpanned(ancestor)); {
 		ancestor = ancestor.parents[0]
 		if before, row.HasChanges = g.rebuildContent(ancestor); row.HasChanges {
 			row.Parent = ancestor.id
