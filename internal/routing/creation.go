@@ -29,6 +29,13 @@ func HaveDistinctCreations(left, right State) bool {
 	return left.IsAssigned() && right.IsAssigned()
 }
 
+// PreservesCreation reports whether s, the first state that a server has admitted for claimed, keeps what identifies that creation.
+// Otherwise HaveDistinctCreations may separate s from the copies of claimed on other nodes.
+func (s State) PreservesCreation(claimed State) bool {
+	return !claimed.IsAssigned() || len(subtractChannels(claimed.History, s.History)) == 0 &&
+		(s.Assignments[0].IsReadByAuthor || !claimed.Assignments[0].IsReadByAuthor)
+}
+
 // isCarrier reports whether a may have pulled pushed from a server of this fleet, but cannot vouch for its creation, which it has
 // neither made nor may read. The push must wait for the issuer's: under a's grants, a hub would issue a distinct creation.
 func (a Access) isCarrier(pushed State) bool {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -87,4 +88,17 @@ func TestEditUnderAFormerGrantDoesNotReplaceADepotsCreation(t *testing.T) {
 		require.NoError(t, copyDocument(t, tablet.Handle, server, "a", false).Err)
 		requireEqual(t, "leaf count", len(hub.getLeaves("a")), 2)
 	}
+}
+
+// A middle server may lose its read grant between merging a depot's creation and uploading it.
+func TestCreationUnderAFormerReadGrantStaysTheDepotsDocument(t *testing.T) {
+	hub, gateway, depot := newHub(t), newDepot(t), newDepot(t)
+	depot.put("a", "open", "crew")
+	require.NoError(t, copyDocument(t, depot.Handle, gateway.db.WithAccess(depotAccess), "a", false).Err)
+	signed := depot.put("a", "signed", "crew")
+	present := Access{Name: "gateway", Read: []string{"other"}, WriteAll: true, Tier: TierDepot}
+	server := hub.db.WithAccess(present).WithFormerAccess(func() ([]Access, error) { return []Access{depotAccess}, nil })
+	require.NoError(t, copyDocument(t, gateway.Handle, server, "a", false).Err)
+	require.NoError(t, pushWholeState(t, depot.Handle, hub.db.WithAccess(depotAccess), "a").Err)
+	requireEqual(t, "leaves of the hub", hub.getLeaves("a"), []revtree.RevisionID{signed})
 }

@@ -206,3 +206,18 @@ func TestFormerGrantAdmitsAMigratedMove(t *testing.T) {
 	require.NoError(t, pushAlteredState(t, tablet, server, buildLegacyAlteration(map[string]uint64{"other": 2})))
 	hub.requireAssignment(1, "other")
 }
+
+func TestFormerGrantKeepsTheHistoryOfAMigratedHandover(t *testing.T) {
+	hub, depot, tablet := newHub(t), newDepot(t), newFixture(t)
+	depot.put("a", "1", "crew")
+	copyDocument(t, depot.Handle, tablet.Handle, "a", true)
+	tablet.put("a", "2", "office")
+	depot.put("a", "edit at the depot", "crew")
+	buildAccess := func(crew string) Access {
+		return Access{Name: "tablet", Read: []string{crew}, Write: []string{crew, "office"}}
+	}
+	server := hub.db.WithAccess(buildAccess("other")).WithFormerAccess(func() ([]Access, error) { return []Access{buildAccess("crew")}, nil })
+	require.NoError(t, pushAlteredState(t, tablet, server, buildLegacyAlteration(map[string]uint64{"office": 2})))
+	require.NoError(t, pushWholeState(t, depot.Handle, hub.db.WithAccess(depotAccess), "a").Err)
+	requireEqual(t, "leaf count", len(hub.getLeaves("a")), 2)
+}

@@ -56,7 +56,7 @@ func (d *Database) describeServer(c *change) routing.Server {
 }
 
 // admitChange returns the Admission of push into the loaded document c, or a RefusalError.
-// A former Access counts if it admits a replicated change, or its move, and the present one does not.
+// A former Access counts if it admits a replicated change, its move or its creation as claimed, and the present one does not.
 // transfer is nil unless push is its routing, whose migrated assignments are then reconciled under each Access.
 func (h *Handle) admitChange(server routing.Server, c *change, push routing.Push, transfer *revtree.Transfer) (routing.Admission, error) {
 	if server.IsHub {
@@ -67,13 +67,17 @@ func (h *Handle) admitChange(server routing.Server, c *change, push routing.Push
 	if len(push.NewLeaves) > 0 {
 		requested = push.NewLeaves[0].Channels
 	}
+	claimed := push.State
 	push = h.reconcilePush(c, push, transfer, h.access)
 	admission := h.replay.admitPush(server, h.access, c.state.Routing(), push)
 	isOwnCreation := func(a routing.Admission) bool { return routing.HaveDistinctCreations(a.State, push.State) }
 	isAsRequested := func(a routing.Admission) bool {
 		return a.Reason == routing.ReasonNone && !isOwnCreation(a) && slices.Equal(a.State.Channels(), requested)
 	}
-	if push.Kind != routing.KindWrite && h.listFormerAccess != nil && !h.isTrusted() && !isAsRequested(admission) {
+	isWhole := func(a routing.Admission) bool {
+		return isAsRequested(a) && (c.state.Routing().IsAssigned() || a.State.PreservesCreation(claimed))
+	}
+	if push.Kind != routing.KindWrite && h.listFormerAccess != nil && !h.isTrusted() && !isWhole(admission) {
 		former, err := h.listFormerAccess()
 		if err != nil {
 			return routing.Admission{}, err
@@ -87,7 +91,7 @@ func (h *Handle) admitChange(server routing.Server, c *change, push routing.Push
 			// The sender gets no removal in a channel that it requests and the history lacks. Adding it would combine the two
 			// grants, and give the present one lasting access. So such a push stays refused.
 			needsBothGrants := len(other.State.AddRequestedChannels(push.State, h.access.buildRoutingAccess()).History) > len(other.State.History)
-			if isAsRequested(other) || other.Reason == routing.ReasonNone && admission.Reason != routing.ReasonNone && !needsBothGrants {
+			if isWhole(other) || isAsRequested(other) && !isWhole(admission) || other.Reason == routing.ReasonNone && admission.Reason != routing.ReasonNone && !needsBothGrants {
 				admission = other
 			} else if isOwnCreation(admission) && other.Reason == routing.ReasonUnverifiedAssignment {
 				admission = other // The sender has pulled the document under this grant, so its creation is yet to arrive.
