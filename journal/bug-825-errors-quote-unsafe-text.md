@@ -7,5 +7,6 @@
 **Cause.** A text without `://` counted as a database name, which errors quote. The command line printed a server's reason as it came.
 
 **Fix.** A text with `:` or `@` is a URL, whose errors omit it. Every command's error has its control characters escaped, in the one function that prints it.
+A token that is given in place of its file is not quoted either.
 
-**Tests.** `TestReplicationErrorOmitsThePasswordOfAMalformedURL`, `TestErrorHasNoControlCharacters`.
+**Tests.** `TestReplicationErrorOmitsThePasswordOfAMalformedURL`, `TestErrorHasNoControlCharacters`, `TestErrorOmitsATokenInPlaceOfItsFile`.

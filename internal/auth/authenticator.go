@@ -96,6 +96,7 @@ type Authenticator struct {
 	replica        *replica
 	tokens         *lru.Cache[[32]byte, *Principal] // verified tokens by SHA-256
 	providerLogins *lru.Cache[[32]byte, *providerLogin]
+	providerClocks providerClocks
 	logins         *loginLimiter
 	hashSlots      *semaphore.Weighted
 

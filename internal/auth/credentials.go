@@ -214,9 +214,13 @@ func (a *Authenticator) Revoke(name string, force bool) error {
 	if !previous.credential.exists() && !force && (!isProviderUser || a.replica.getProvider(providerName) == nil) {
 		return fmt.Errorf("credential %q: %w; if another hub issued it recently, force the revocation", name, ErrNotFound)
 	}
+	cutoff := previous.computeCutoff()
+	if isProviderUser {
+		cutoff = max(cutoff, time.Now().Add(a.providerClocks.getLead(providerName)).UnixMilli())
+	}
 	var batch recordBatch
 	addUpdate(&batch, previous.revocation, revocationRecord{
-		EnrolledBefore: previous.computeCutoff(), IsFinal: true, FinalRevocations: previous.revocation.value.FinalRevocations.Advance(a.replica.getWriterID()),
+		EnrolledBefore: cutoff, IsFinal: true, FinalRevocations: previous.revocation.value.FinalRevocations.Advance(a.replica.getWriterID()),
 	})
 	if err := a.replica.commit(&batch); err != nil {
 		return err

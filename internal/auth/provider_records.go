@@ -83,7 +83,10 @@ func (a *Authenticator) PutProvider(ctx context.Context, name string, settings p
 	}
 	var keys []string
 	if err == nil {
-		keys, err = provider.FetchKeys(ctx, settings)
+		keys, err = a.fetchProviderKeys(ctx, name, settings)
+	}
+	if err == nil && len(keys) == 0 {
+		err = errors.New("the provider has no public signing key")
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidRequest, err)
@@ -126,6 +129,14 @@ func (a *Authenticator) addProviderKeys(batch *recordBatch, name, issuer string,
 	return err
 }
 
+func (a *Authenticator) fetchProviderKeys(ctx context.Context, name string, settings provider.Settings) ([]string, error) {
+	fetched, err := provider.FetchKeys(ctx, settings)
+	if err == nil {
+		a.providerClocks.observeTime(name, fetched.Time)
+	}
+	return fetched.Keys, err
+}
+
 // refreshProviderKeys keeps the stored keys of a provider that it cannot reach. It does nothing within minKeyRefreshInterval of its last run.
 func (a *Authenticator) refreshProviderKeys(ctx context.Context) {
 	if time.Since(a.keyRefreshTime) < minKeyRefreshInterval {
@@ -134,7 +145,7 @@ func (a *Authenticator) refreshProviderKeys(ctx context.Context) {
 	defer func() { a.keyRefreshTime = time.Now() }()
 	providers, _ := a.ListProviders()
 	for _, name := range slices.Sorted(maps.Keys(providers)) {
-		keys, err := provider.FetchKeys(ctx, providers[name])
+		keys, err := a.fetchProviderKeys(ctx, name, providers[name])
 		if err == nil {
 			err = a.updateRecords(func(batch *recordBatch) error {
 				if current := a.replica.getProvider(name); current == nil || current.Issuer != providers[name].Issuer {

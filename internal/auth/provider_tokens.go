@@ -103,6 +103,10 @@ func (a *Authenticator) verifyProviderToken(token string) (*Principal, error) {
 		if login.Identity, err = login.verifier.Verify(token); err != nil {
 			return nil, missingRecordError{fmt.Errorf("%w: the token of provider %q: %w", ErrUnauthorized, login.providerName, err)}
 		}
+		if lead := time.Until(login.IssuedAt); lead > maxProviderLead {
+			return nil, fmt.Errorf("%w: the token of provider %q was issued %v ahead of this server's clock", ErrUnauthorized, login.providerName, lead.Round(time.Second))
+		}
+		a.providerClocks.observeTime(login.providerName, login.IssuedAt)
 		a.providerLogins.Add(digest, login)
 	}
 	name := login.providerName + ":" + login.Name

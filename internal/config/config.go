@@ -134,7 +134,10 @@ func (l *Link) ReadToken() (string, error) {
 // ReadTokenFile returns the one token in path, without the white space around it. Errors name key.
 func ReadTokenFile(key, path string) (string, error) {
 	content, err := ReadTextFile(path)
-	if err != nil {
+	// The error would quote a token that was given in place of its file. Each starts with {" in base64.
+	if err != nil && strings.HasPrefix(filepath.Base(path), "eyJ") {
+		return "", newError(key, "the value looks like a token, expected the name of a readable file")
+	} else if err != nil {
 		return "", newError(key, "%v", err)
 	}
 	words := strings.Fields(string(content))

@@ -37,19 +37,27 @@ func (t secureTransport) RoundTrip(request *http.Request) (*http.Response, error
 	return response, err
 }
 
-// FetchKeys returns the provider's public signing keys as sorted JSON Web Keys, of which there is at least one.
-func FetchKeys(ctx context.Context, settings Settings) (keys []string, err error) {
+// A KeySet is what a provider has published.
+type KeySet struct {
+	// Keys holds the public signing keys as sorted JSON Web Keys. It is empty if the provider has withdrawn all.
+	Keys []string
+	// Time is the provider's clock, in whole seconds. It is zero if the response does not state it.
+	Time time.Time
+}
+
+// FetchKeys returns the provider's present keys.
+func FetchKeys(ctx context.Context, settings Settings) (fetched KeySet, err error) {
 	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: &tls.Config{}}
 	defer transport.CloseIdleConnections()
 	if settings.Authority != "" {
 		if transport.TLSClientConfig.RootCAs = x509.NewCertPool(); !transport.TLSClientConfig.RootCAs.AppendCertsFromPEM([]byte(settings.Authority)) {
-			return nil, errors.New("the authority holds no PEM certificate")
+			return fetched, errors.New("the authority holds no PEM certificate")
 		}
 	}
 	client := &http.Client{Transport: secureTransport{transport}, Timeout: fetchTimeout}
 	discovered, err := oidc.NewProvider(oidc.ClientContext(ctx, client), settings.Issuer)
 	if err != nil {
-		return nil, fmt.Errorf("discover the provider: %.400s", err.Error())
+		return fetched, fmt.Errorf("discover the provider: %.400s", err.Error())
 	}
 	var metadata struct {
 		KeysURL string `json:"jwks_uri"`
@@ -58,38 +66,39 @@ func FetchKeys(ctx context.Context, settings Settings) (keys []string, err error
 		Keys []jsontext.Value `json:"keys"`
 	}
 	if err = discovered.Claims(&metadata); err == nil {
-		err = fetchJSON(ctx, client, metadata.KeysURL, &set)
+		fetched.Time, err = fetchJSON(ctx, client, metadata.KeysURL, &set)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("fetch the provider's keys: %w", err)
+		return fetched, fmt.Errorf("fetch the provider's keys: %w", err)
 	}
 	for _, text := range set.Keys {
 		if key, isUsable := parseKey(text); isUsable {
 			encoded, err := (jose.JSONWebKey{Key: key.Key, KeyID: key.KeyID}).MarshalJSON()
 			if err != nil {
-				return nil, err
+				return fetched, err
 			}
-			keys = append(keys, string(encoded))
+			fetched.Keys = append(fetched.Keys, string(encoded))
 		}
 	}
-	if slices.Sort(keys); len(keys) == 0 {
-		return nil, fmt.Errorf("%.300s has no public signing key", metadata.KeysURL)
+	if slices.Sort(fetched.Keys); set.Keys == nil {
+		return fetched, fmt.Errorf("%.300s has no member \"keys\"", metadata.KeysURL)
 	}
-	return keys, nil
+	return fetched, nil
 }
 
-func fetchJSON(ctx context.Context, client *http.Client, url string, target any) error {
+func fetchJSON(ctx context.Context, client *http.Client, url string, target any) (date time.Time, err error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
-		return err
+		return date, err
 	}
 	response, err := client.Do(request)
 	if err != nil {
-		return err
+		return date, err
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("%.300s answers %s", url, response.Status)
+		return date, fmt.Errorf("%.300s answers %s", url, response.Status)
 	}
-	return json.UnmarshalRead(response.Body, target)
+	date, _ = http.ParseTime(response.Header.Get("Date")) // The header is optional.
+	return date, json.UnmarshalRead(response.Body, target)
 }
