@@ -112,8 +112,8 @@ func holdsPasswordHash(s statement.Statement) bool {
 	return json.Unmarshal(s.Content, &user) == nil && len(user.Salt) > 0
 }
 
-// listPasswordHashes returns the salt and hash of each user whose record has only their id. Admins are few, so hubs send each other all.
-func (a *Authenticator) listPasswordHashes() (hashes [][]byte, err error) {
+// ListPasswordHashes returns the salt and hash of each user whose record has only their id. Admins are few, so hubs send each other all.
+func (a *Authenticator) ListPasswordHashes() (hashes [][]byte, err error) {
 	if err := a.replica.refresh(); err != nil {
 		return nil, err
 	}
@@ -127,7 +127,7 @@ func (a *Authenticator) listPasswordHashes() (hashes [][]byte, err error) {
 	return hashes, nil
 }
 
-// acceptPasswordHashes stores those of another hub's listPasswordHashes that this one lacks. They may precede their users.
+// acceptPasswordHashes stores those of another hub's ListPasswordHashes that this one lacks. They may precede their users.
 func (a *Authenticator) acceptPasswordHashes(hashes [][]byte) error {
 	for _, saltAndHash := range hashes {
 		if len(saltAndHash) != saltBytes+argonHashBytes {
@@ -147,7 +147,7 @@ func (a *Authenticator) acceptPasswordHashes(hashes [][]byte) error {
 }
 
 func (a *Authenticator) exchangePasswordHashes(call ExchangeCall) error {
-	hashes, err := a.listPasswordHashes()
+	hashes, err := a.ListPasswordHashes()
 	if err != nil {
 		return err
 	}

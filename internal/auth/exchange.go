@@ -120,7 +120,7 @@ func (a *Authenticator) AnswerExchange(sender Sender, request ExchangeRequest, t
 	}
 	if request.PasswordHashes != nil && (sender.Principal.Role == RoleHub || sender.Principal.Admin) {
 		if err = a.acceptPasswordHashes(request.PasswordHashes); err == nil {
-			reply.PasswordHashes, err = a.listPasswordHashes()
+			reply.PasswordHashes, err = a.ListPasswordHashes()
 		}
 	}
 	return reply, err

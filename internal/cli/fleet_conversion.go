@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 
@@ -21,6 +22,9 @@ const (
 	gatewayConfigFile = "gateway.toml"
 	firstGatewayPair  = "pair-1"
 )
+
+var errConversionWithBucket = errors.New("a hub has an [object_storage] section, but a gateway keeps its attachments in its data directory: " +
+	"first restore a full backup of each hub without that section, and then give the section to the new hubs")
 
 func newFleetShardCommand(g *globalOptions) *cobra.Command {
 	var hubAddresses []string
@@ -39,6 +43,14 @@ func newFleetShardCommand(g *globalOptions) *cobra.Command {
 		fleet, err := loadFleetDirectory(arguments[0])
 		if err != nil {
 			return err
+		}
+		var status struct {
+			ObjectStorage any `json:"object_storage"`
+		}
+		if err := g.callServer(command.Context(), http.MethodGet, "/_status", nil, &status); err != nil {
+			return err
+		} else if status.ObjectStorage != nil {
+			return newExitError(exitUsage, "%w", errConversionWithBucket)
 		}
 		hubs := parseHubAddresses(hubAddresses, len(fleet.listHubs())+1)
 		directory, err := g.fetchPairDirectory(command.Context())
@@ -104,8 +116,14 @@ func (f *fleetDirectory) planConversion(shardCount int, hubs []listedNode, direc
 	configs := map[string][]byte{}
 	for _, hub := range formerHubs {
 		gateway := listedNode{Credential: auth.Credential{Name: hub.Name, Role: auth.RoleHub}, address: hub.Address, placement: f.findServer(hub.Name).placement}
-		content, err := editConfig(filepath.Join(f.path, hub.Name, nodeConfigFile), func(settings *config.Config) { f.applyShardMap(settings, gateway) })
-		if errors.Is(err, fs.ErrNotExist) { // The directory has been moved to its machine.
+		hasBucket := false
+		content, err := editConfig(filepath.Join(f.path, hub.Name, nodeConfigFile), func(settings *config.Config) {
+			hasBucket = settings.ObjectStorage != config.ObjectStorage{}
+			f.applyShardMap(settings, gateway)
+		})
+		if hasBucket {
+			err = errConversionWithBucket
+		} else if errors.Is(err, fs.ErrNotExist) { // The directory has been moved to its machine.
 			content, err = toml.Marshal(f.buildConfig(gateway, 0))
 		}
 		if configs[hub.Name] = content; err != nil {

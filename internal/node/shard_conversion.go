@@ -7,8 +7,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/remote"
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/shard"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -46,6 +50,7 @@ func (f *shardFollower) runConversion() {
 				isCovered, excludedIDs = true, slices.Clone(replicas.Excluded)
 			}
 			excludedIDs = slices.DeleteFunc(excludedIDs, func(id string) bool { return store.IsPendingRecordID(id) || replicas.Covers(id, *sequence) })
+			excludedIDs = f.omitIncompleteDocuments(database, excludedIDs)
 		}
 		if isCovered && len(excludedIDs) == 0 {
 			f.reportConversion()
@@ -53,12 +58,63 @@ func (f *shardFollower) runConversion() {
 	}
 }
 
+// omitIncompleteDocuments removes from ids those that both regions hold, and for which this gateway lacks an attachment too.
+// Hubs exclude such a document until the content returns, which may be never.
+func (f *shardFollower) omitIncompleteDocuments(database *store.Database, ids []string) []string {
+	missing, _ := database.ListMissingContent() // The next poll repeats a failed read.
+	return slices.DeleteFunc(ids, func(id string) bool {
+		return slices.ContainsFunc(missing, func(request store.AttachmentRequest) bool { return request.ID == id }) && f.isHeldByBothRegions(database, id)
+	})
+}
+
+// isHeldByBothRegions reports whether each replica of the shard of id has every leaf that database has.
+func (f *shardFollower) isHeldByBothRegions(database *store.Database, id string) bool {
+	type treeLeaf struct {
+		Revision revtree.RevisionID `json:"rev"`
+	}
+	var leaves []treeLeaf
+	if database.WithAccess(store.FullAccess).WithHidden().View(id, func(d *store.Document) error {
+		for leaf := range d.State.AllLeaves() {
+			leaves = append(leaves, treeLeaf{leaf.ID})
+		}
+		return nil
+	}) != nil {
+		return false
+	}
+	n, shardMap := f.node, f.node.GetShardMap()
+	owner := shardMap.FindShard(id)
+	path := "/" + remote.EscapeSegment(owner.QualifyName(shardMap.Database)) + "/_tree/" + remote.EscapeSegment(id)
+	ctx, cancel := context.WithTimeout(n.supervisor.Lifetime(), hubStatusTimeout)
+	defer cancel()
+	return !slices.ContainsFunc(shardMap.ListReplicas(owner, n.options.Region), func(hub shard.Hub) bool {
+		var tree struct {
+			Leaves []treeLeaf `json:"leaves"`
+		}
+		return n.callHub(ctx, hub, http.MethodGet, path, nil, &tree) != nil ||
+			slices.ContainsFunc(leaves, func(leaf treeLeaf) bool { return !slices.Contains(tree.Leaves, leaf) })
+	})
+}
+
 // reportConversion tries the hubs until one has published the report. The caller repeats it until the map shows it.
+// It first hands over the hashes of the admins' passwords, which no sync carries.
 func (f *shardFollower) reportConversion() {
-	n := f.node
+	n, authenticator := f.node, f.node.authenticator.Load()
+	if authenticator == nil { // Links start before it is set.
+		return
+	}
+	hashes, err := authenticator.ListPasswordHashes()
+	if err != nil {
+		return
+	}
 	for _, hub := range n.GetShardMap().ListHubs(n.options.Region) {
 		ctx, cancel := context.WithTimeout(n.supervisor.Lifetime(), hubStatusTimeout)
-		err := n.callHub(ctx, hub, http.MethodPost, ConversionPath, nil, nil)
+		var err error
+		if len(hashes) > 0 {
+			err = n.callHub(ctx, hub, http.MethodPost, auth.StatementsPath, auth.ExchangeRequest{PasswordHashes: hashes}, nil)
+		}
+		if err == nil {
+			err = n.callHub(ctx, hub, http.MethodPost, ConversionPath, nil, nil)
+		}
 		if cancel(); err == nil {
 			return
 		}
