@@ -142,6 +142,9 @@ func (db *DB) WatchQuery(ctx context.Context, q Query) iter.Seq2[Page, error] {
 				if err == nil && (previous == nil || !slices.EqualFunc(previous.Documents, page.Documents, isSameVersion)) {
 					// The loop body may modify its page.
 					pages, previous = []Page{page}, &Page{Documents: slices.Clone(page.Documents)}
+					for index := range previous.Documents {
+						previous.Documents[index].Body = slices.Clone(page.Documents[index].Body)
+					}
 				}
 				return pages != nil, err
 			})
@@ -150,9 +153,10 @@ func (db *DB) WatchQuery(ctx context.Context, q Query) iter.Seq2[Page, error] {
 	}
 }
 
+// isSameVersion compares the bodies too, because an exact number replaces a rounded one under the same revision.
 func isSameVersion(a, b Document) bool {
 	return a.ID == b.ID && a.Revision == b.Revision && a.HasConflicts == b.HasConflicts && a.HasDeleteConflict == b.HasDeleteConflict &&
-		a.HasChannelConflict == b.HasChannelConflict
+		a.HasChannelConflict == b.HasChannelConflict && slices.Equal(a.Body, b.Body)
 }
 
 // Index orders the documents that have all of its fields.

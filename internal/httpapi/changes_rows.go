@@ -27,9 +27,7 @@ func (f *changesFeed) appendAvailableRows(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if f.suffix == "" || page.HighWatermark != f.highWatermark {
-			f.highWatermark, f.suffix = page.HighWatermark, f.codec.formatSuffix(page.HighWatermark)
-		}
+		f.raiseHighWatermark(page.HighWatermark)
 		consumedCount, err := f.appendPage(&page, translations)
 		if err != nil {
 			return err
@@ -53,6 +51,13 @@ func (f *changesFeed) appendAvailableRows(ctx context.Context) error {
 		if err := cmp.Or(ctx.Err(), f.flushDuringScan()); err != nil {
 			return err
 		}
+	}
+}
+
+// raiseHighWatermark makes each later token invalid after a restore that has lost sequence.
+func (f *changesFeed) raiseHighWatermark(sequence uint64) {
+	if f.suffix == "" || sequence > f.highWatermark {
+		f.highWatermark, f.suffix = sequence, f.codec.formatSuffix(sequence)
 	}
 }
 
@@ -183,6 +188,12 @@ func (f *changesFeed) appendRevisions(revisions []revtree.RevisionID, deleted bo
 
 // appendDocumentRow appends a row from the current state, which may be newer than sequence.
 func (f *changesFeed) appendDocumentRow(sequence uint64, d *store.Document) error {
+	// The row, or its omission, rests on a change that the page does not cover.
+	if d == nil {
+		f.raiseHighWatermark(f.handle.Database().DurableSequence())
+	} else {
+		f.raiseHighWatermark(d.Sequence)
+	}
 	if d == nil || f.options.allLeaves && f.handle.Database().IsWithheldFromReplicators(d.ID, d.State) {
 		return nil
 	}

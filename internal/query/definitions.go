@@ -103,7 +103,20 @@ func DeleteIndex(handle *store.Handle, designID, name string) error {
 			return err
 		}
 	}
-	return deleteIndexes(handle, designID, "", name)
+	err := deleteIndexes(handle, designID, "", name)
+	// The deletion of a design document's winner makes another leaf the winner, which may define the index too.
+	for err == nil && designID != "" {
+		var defined []index.Named
+		if defined, err = handle.Database().ListIndexes(); !slices.ContainsFunc(defined, func(n index.Named) bool {
+			return n.DesignID == designID && (name == "" || n.Name == name)
+		}) {
+			break
+		}
+		if err = deleteIndexes(handle, designID, "", name); errors.Is(err, store.ErrNotFound) {
+			return nil
+		}
+	}
+	return err
 }
 
 // deleteIndexes is DeleteIndex for the indexes whose stored names start with prefix.
