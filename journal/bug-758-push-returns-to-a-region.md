@@ -14,5 +14,4 @@ Three more options were rejected on paper, after reading PouchDB 9.0.0's checkpo
 - **Bind the checkpoint to both regions' incarnations.** This is the most promising. It needs a background poll and a stored copy of the other region's id, so that an outage changes nothing.
   It acts only once the lost region is replaced, and every move of a shard would make the pushes of both regions compare all documents.
 
-**Unsharded hubs** have a narrower form. A hub refuses the first checkpoint under its peer's `uuid`, but keeps that read counted, so it accepts the next push that fails over to it.
-Resetting the count at the refusal would fail every repetition of a push with `since` (bug 168). `TestPouchDBPushRestartsAtEachFailover` is expected to fail.
+**Unsharded hubs** had a narrower form: a refused read stayed counted, so the next push that failed over was accepted. [Bug 909](bug-909-two-pouchdb-pushes.md) fixed that.

@@ -54,9 +54,7 @@ func (e *exchange) readLocalDocument() (body []byte, version uint64, err error) 
 
 func (h *documentReader) getLocalDocument() error {
 	body, version, err := h.readLocalDocument()
-	if errors.Is(err, errMissing) || errors.Is(err, store.ErrNotFound) {
-		h.countMissingCheckpoint()
-	}
+	h.countCheckpointRead(errors.Is(err, errMissing) || errors.Is(err, store.ErrNotFound))
 	if err != nil {
 		return err
 	}
@@ -162,10 +160,9 @@ func (h *documentWriter) writeLocalDocument(parsed *document.Parsed) (uint64, er
 		h.copyCheckpoint(parsed)
 		body = append([]byte(anyIncarnation), body...)
 	} else if isCheckpoint(name, body) {
-		if err := h.checkPushStart(name, body); err != nil {
-			return 0, err
-		}
-		body = append([]byte(h.formatIncarnationID()), body...)
+		return parsed.LocalVersion + 1, h.checkPushStart(name, body, parsed.LocalVersion > 0, func() error {
+			return h.handle.PutLocal(name, append([]byte(h.formatIncarnationID()), body...), parsed.LocalVersion+1)
+		})
 	}
 	return parsed.LocalVersion + 1, h.handle.PutLocal(name, body, parsed.LocalVersion+1)
 }

@@ -49,6 +49,7 @@ func (e *exchange) readOfferedRevisions() (revisionsByID map[string]offeredRevis
 	if err := e.decodeJSON(&revisionsByID); err != nil {
 		return nil, err
 	}
+	e.recordOfferTime()
 	return revisionsByID, checkBatchLength("the request body", len(revisionsByID))
 }
 

@@ -1,7 +1,10 @@
 package httpapi
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"net/http/httptest"
+	"slices"
 	"testing"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -65,15 +68,63 @@ func TestPouchDBPushThatOutlivesItsCheckpointMustRestart(t *testing.T) {
 // Each session has started on another hub, and so reads the checkpoint only before its write.
 func TestPouchDBPushRestartsAtEachFailover(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 758, `session "second" gets status 201, expected 412`)
 	s := startTestServer(t)
 	for _, sessionID := range []string{"first", "second"} {
+		s.expect(200, "POST", "/db/_revs_diff", `{"order":["1-a"]}`)
 		s.expect(404, "GET", "/db/_local/push", "")
 		checkpoint := `{"session_id":"` + sessionID + `","history":[],"replicator":"pouchdb","version":1,"last_seq":7}`
 		if status := s.send("PUT", "/db/_local/push", checkpoint).status; status != 412 {
 			t.Errorf("session %q gets status %d, expected 412", sessionID, status)
 		}
 	}
+}
+
+// Tabs share a checkpoint. Each has a session from before its loss, and starts a new one after a 412.
+func TestConcurrentPouchDBPushesResendAfterALostCheckpoint(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t)
+	for seed := range uint64(60) {
+		random, path := rand.New(rand.NewPCG(seed, 0)), fmt.Sprint("/db/_local/push-", seed)
+		const start, offer, read, write, idle = 0, 1, 2, 3, 4
+		steps := slices.Repeat([]int{offer}, 2+int(seed%3))
+		sessionIDs, hasResent := []int{0, 1, 2, 3}, false
+		for stepCount := 0; slices.Min(steps) < idle; stepCount++ {
+			if stepCount > 10_000 {
+				t.Fatalf("seed %d: the pushes restart without end", seed)
+			}
+			switch tab := random.IntN(len(steps)); steps[tab] {
+			case start:
+				// A session that finds a checkpoint has nothing to send.
+				if steps[tab] = idle; s.send("GET", path, "").status == 404 {
+					steps[tab], hasResent = offer, true
+				}
+			case offer:
+				s.expect(200, "POST", "/db/_revs_diff", `{"order":["1-a"]}`)
+				steps[tab] = read
+			case read:
+				// PouchDB does not write the sequence that it has read.
+				if steps[tab] = idle; s.send("GET", path, "").status == 404 {
+					steps[tab] = write
+				}
+			case write:
+				checkpoint := fmt.Sprintf(`{"session_id":"%d","history":[],"replicator":"pouchdb","version":1,"last_seq":21}`, sessionIDs[tab])
+				if steps[tab] = idle; s.send("PUT", path, checkpoint).status == 412 {
+					steps[tab], sessionIDs[tab] = start, sessionIDs[tab]+4
+				}
+			}
+		}
+		if !hasResent {
+			t.Errorf("seed %d: none of %d pushes has started from the beginning", seed, len(steps))
+		}
+	}
+}
+
+func TestPouchDBPushWithPositiveSinceSucceedsWhenRepeated(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t)
+	s.expect(404, "GET", "/db/_local/push", "")
+	s.expect(412, "PUT", "/db/_local/push", `{"session_id":"first","history":[],"replicator":"pouchdb","version":1,"last_seq":5}`)
+	writePouchDBCheckpoints(s, "5", "7")
 }
 
 func TestFormerReaderWriteOfSupersededContentIsStored(t *testing.T) {
