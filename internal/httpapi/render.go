@@ -130,6 +130,7 @@ func listRevisions(leaves []*revtree.Leaf) []revtree.RevisionID {
 // findLeaves resolves revisions for a replicator, and returns every leaf and missing revision once. A revision
 // from the feed may have been pruned since, and CouchDB's replicator fails if latest reports that as missing.
 func findLeaves(d *store.Document, revisions []revtree.RevisionID, latest bool) (found []*revtree.Leaf, missing []revtree.RevisionID, err error) {
+	revisions = d.State.Respell(revisions)
 	if latest {
 		found, missing, err = d.ListPossibleDescendants(revisions...)
 		return removeDuplicates(found), removeDuplicates(missing), err

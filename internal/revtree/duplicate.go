@@ -108,25 +108,43 @@ func (m *merger) compareContents(local, incoming *branch) error {
 	if err := cmp.Or(m.addDuplicate(local, false), m.addDuplicate(incoming, true)); err != nil {
 		return err
 	}
-	if received := &m.duplicates[start+1].child; received.Body == nil || received.ID == m.duplicates[start].child.ID {
-		m.selectExactBody(local, incoming, m.duplicates[start].child, *received)
+	held, received := m.duplicates[start].child, m.duplicates[start+1].child
+	isEquivalent := received.Body == nil || received.ID == held.ID
+	held.ID, received.ID = local.ID, local.ID
+	if !isEquivalent && IsStrippedTombstone(&held, &received) {
+		strippedHeld, strippedReceived := held, received
+		strippedHeld.Attachments, strippedReceived.Attachments = nil, nil
+		heldHash, heldError := m.options.LoadContent(&strippedHeld, false)
+		receivedHash, receivedError := m.options.LoadContent(&strippedReceived, true)
+		if err := cmp.Or(heldError, receivedError); err != nil {
+			return err
+		}
+		isEquivalent = heldHash == receivedHash
+	}
+	if isEquivalent {
+		m.selectExactContent(local, incoming, held, received)
 		m.duplicates = m.duplicates[:start]
 	}
 	return nil
 }
 
-// selectExactBody records the body of received if it outranks the equivalent one of held, whose numbers a stock peer may have rounded.
-func (m *merger) selectExactBody(local, incoming *branch, held, received Leaf) {
-	if m.options.RankBody == nil || received.Body == nil || bytes.Equal(held.Body, received.Body) {
+// IsStrippedTombstone reports whether both leaves are tombstones, and only one has attachments. PouchDB removes them from every tombstone.
+func IsStrippedTombstone(left, right *Leaf) bool {
+	return left.Deleted && right.Deleted && (len(left.Attachments) == 0) != (len(right.Attachments) == 0)
+}
+
+// selectExactContent records received if it outranks the equivalent held, whose numbers a stock peer may have rounded,
+// or whose attachments it may have removed.
+func (m *merger) selectExactContent(local, incoming *branch, held, received Leaf) {
+	if m.options.RankBody == nil || received.Body == nil || bytes.Equal(held.Body, received.Body) && !IsStrippedTombstone(&held, &received) {
 		return
 	}
-	held.ID, received.ID = local.ID, local.ID
 	parent := cmp.Or(local.getPath().getParent(), incoming.getPath().getParent())
 	if m.options.RankBody(&received, parent) > m.options.RankBody(&held, parent) {
-		if m.exactBodies == nil {
-			m.exactBodies = make(map[RevisionID][]byte)
+		if m.exactContents == nil {
+			m.exactContents = make(map[RevisionID]Leaf)
 		}
-		m.exactBodies[local.ID] = received.Body
+		m.exactContents[local.ID] = received
 	}
 }
 

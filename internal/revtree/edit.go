@@ -34,7 +34,8 @@ type Options struct {
 	// parent is zero if it is unknown. A leaf that fails gets a dot of this node as well, so that
 	// it is compared with every version that entered the fleet elsewhere.
 	VerifyID func(leaf *Leaf, parent RevisionID) bool
-	// RankBody, if set, ranks bodies to which LoadContent gives one hash. The higher replaces the lower. parent is as for VerifyID.
+	// RankBody, if set, ranks contents to which LoadContent gives one hash, apart from the attachments of a stripped tombstone.
+	// The higher replaces the lower. parent is as for VerifyID.
 	RankBody func(leaf *Leaf, parent RevisionID) int
 	// HasFingerprint, if set, reports whether OnPrune has received fingerprint for a generation of the same block. It
 	// is called for a revision that would otherwise become a conflict or be discarded, and to find a tombstone's fork.

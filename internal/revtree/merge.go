@@ -75,8 +75,8 @@ type merger struct {
 	decided    []*branch // the local branches whose outcome is not outcomeUndecided
 	duplicates []duplicate
 	result     Result
-	// exactBodies has the received bodies that replace those of shared leaves; see Options.RankBody.
-	exactBodies map[RevisionID][]byte
+	// exactContents has the received leaves whose content replaces that of shared leaves; see Options.RankBody.
+	exactContents map[RevisionID]Leaf
 	// joinableBytes is what remains of maxJoinedPathBytes.
 	joinableBytes int
 	// changedTombstones are the local tombstones that were added or got a longer path.
@@ -358,8 +358,8 @@ func (m *merger) mergeShared(local, incoming *branch) {
 			if m.options.VerifyID != nil && !m.verifier.provesAll(m.state.versionVector, local.Dots) {
 				dots = m.addOwnDot(dots)
 			}
-			if body, found := m.exactBodies[local.ID]; found {
-				local.Body = body
+			if exact, found := m.exactContents[local.ID]; found {
+				m.state.setContent(local, &exact)
 			}
 			m.state.setDots(local, dots)
 		}

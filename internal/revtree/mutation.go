@@ -106,6 +106,15 @@ func (s *State) setDots(b *branch, dots []Dot) {
 	s.addBranch(b)
 }
 
+// setContent gives b the body of the equivalent leaf exact, and its attachments if only one of both has any.
+func (s *State) setContent(b *branch, exact *Leaf) {
+	s.removeBranch(b)
+	if b.Body = exact.Body; IsStrippedTombstone(&b.Leaf, exact) {
+		b.Attachments = exact.Attachments
+	}
+	s.addBranch(b)
+}
+
 // setTerminal replaces the content of a leaf of MaxGeneration.
 func (s *State) setTerminal(b *branch, dots []Dot) {
 	s.removeBranch(b)

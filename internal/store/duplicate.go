@@ -13,16 +13,18 @@ func verifyRevisionID(leaf *revtree.Leaf, parent revtree.RevisionID) bool {
 	return revhistory.MatchesContentID(leaf.ID, document.ComputeRevisionID(parent, leaf.Deleted, leaf.Body, leaf.Attachments))
 }
 
-// rankBody implements revtree.Options.RankBody. The id of a revision from CouchDB cannot be verified, but its numbers are exact.
-func rankBody(leaf *revtree.Leaf, parent revtree.RevisionID) int {
-	switch {
-	case verifyRevisionID(leaf, parent):
-		return 2
-	case document.HasUnroundedNumber(leaf.Body):
-		return 1
-	default:
-		return 0
+// rankBody implements revtree.Options.RankBody. The id of a revision from CouchDB cannot be verified, but it has its attachments and exact numbers.
+func rankBody(leaf *revtree.Leaf, parent revtree.RevisionID) (rank int) {
+	if verifyRevisionID(leaf, parent) {
+		return 4
 	}
+	if len(leaf.Attachments) > 0 {
+		rank += 2
+	}
+	if document.HasUnroundedNumber(leaf.Body) {
+		rank++
+	}
+	return rank
 }
 
 // loadHeldContent sets the body of a copy of a leaf of c, and returns its content hash.
@@ -36,6 +38,9 @@ func (t *transaction) loadHeldContent(c *change, leaf *revtree.Leaf) (contentHas
 // checkRepeatedWrite raises an alarm if a replicated edit names the leaf held with another content.
 // The edit has no effect, as in CouchDB, and its sender keeps that content.
 func (t *transaction) checkRepeatedWrite(c *change, held, written revtree.Leaf) {
+	if revtree.IsStrippedTombstone(&held, &written) {
+		held.Attachments, written.Attachments = nil, nil
+	}
 	if contentHash, err := t.loadHeldContent(c, &held); err == nil && contentHash != document.ComputeContentHash(&written) {
 		t.database.raiseAlarm("a write repeated a revision id with another content; the stored content was kept", c.id)
 	}

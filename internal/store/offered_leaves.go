@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 
 	"github.com/go-json-experiment/json"
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/revtree"
@@ -16,33 +15,17 @@ import (
 // A stock replicator offers all leaves of a document in one _revs_diff, and then sends the missing ones in any
 // order and in any number of requests. Only the offer tells a deletion from the tombstone of a resolution.
 
-const maxOfferedRevisions, maxOfferedLeaves = 32768, 32
-
 // offeredLeaves remembers the latest offer of each missing revision.
 type offeredLeaves struct {
-	mutex sync.Mutex
-	// offers is nil until the first.
-	offers *simplelru.LRU[offerKey, leafOffer]
+	offerCache
 	// load guards loadSplitOffers, and storedCount counts the writes of storeSplitOffers.
 	load        sync.Once
 	storedCount atomic.Uint32
 }
 
-type offerKey struct {
-	credential, id string
-	revision       revtree.RevisionID
-}
-
-type leafOffer struct {
-	// leaves is immutable.
-	leaves []revtree.RevisionID
-	// isDeferred is set for a tombstone that has arrived before another of leaves.
-	isDeferred bool
-}
-
 // recordOffer remembers request for each of its missing revisions.
 func (h *Handle) recordOffer(request *RevisionsRequest, missing []revtree.RevisionID) {
-	if len(missing) == 0 || len(request.Revisions) > maxOfferedLeaves || len(request.Revisions) == 1 && missing[0].Generation() == 1 {
+	if len(missing) == 0 || len(request.Revisions) == 1 && missing[0].Generation() == 1 {
 		return
 	}
 	h.database.offeredLeaves.addOffer(revisionOffer{h.access.Name, request.ID, slices.Clone(request.Revisions), missing}, true)
@@ -59,7 +42,7 @@ type revisionOffer struct {
 // The split offers of the latest splitOfferSlotCount requests that had any are metadata, up to maxSplitOfferRevisions for each.
 const (
 	splitOfferPrefix                            = "offers/"
-	splitOfferSlotCount, maxSplitOfferRevisions = 64, 1024
+	splitOfferSlotCount, maxSplitOfferRevisions = 64, 4096
 )
 
 // storeSplitOffers durably stores the split offers of one _revs_diff. It ignores a failure, which a read must survive.
@@ -67,8 +50,9 @@ func (h *Handle) storeSplitOffers(requests []RevisionsRequest, diffs []Revisions
 	var offers []revisionOffer
 	revisionCount := 0
 	for index, request := range requests {
-		if missing := diffs[index].Missing; len(missing) > 1 && len(request.Revisions) <= maxOfferedLeaves && document.ValidateID(request.ID) == nil {
-			if revisionCount += len(request.Revisions); revisionCount <= maxSplitOfferRevisions {
+		if missing := diffs[index].Missing; len(missing) > 1 && document.ValidateID(request.ID) == nil {
+			if revisionCount+len(request.Revisions) <= maxSplitOfferRevisions {
+				revisionCount += len(request.Revisions)
 				offers = append(offers, revisionOffer{h.access.Name, request.ID, request.Revisions, missing})
 			}
 		}
@@ -95,44 +79,42 @@ func (d *Database) loadSplitOffers() {
 	})
 }
 
-// addOffer keeps an earlier offer of the same revision unless isLatest is set.
-func (o *offeredLeaves) addOffer(added revisionOffer, isLatest bool) {
-	for _, revision := range added.Missing {
-		o.updateOffer(offerKey{added.Credential, added.ID, revision}, func(offer *leafOffer) {
-			if isLatest || offer.leaves == nil {
-				offer.leaves = added.Leaves
-			}
-		})
-	}
-}
-
 // attachOffers sets OfferedLeaves in each replicated edit whose offer is known.
 func (h *Handle) attachOffers(edits []Edit) {
 	for index := range edits {
 		if edit := &edits[index]; len(edit.Path) > 0 {
 			h.database.loadSplitOffers()
-			edit.OfferedLeaves = h.database.offeredLeaves.findOffer(offerKey{h.access.Name, edit.ID, edit.Path[0]}).leaves
+			edit.OfferedLeaves, _ = h.database.offeredLeaves.findOffer(h.access.Name, offerKey{edit.ID, edit.Path[0]})
 		}
 	}
 }
 
-func (o *offeredLeaves) updateOffer(key offerKey, update func(*leafOffer)) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	if o.offers == nil {
-		o.offers, _ = simplelru.NewLRU[offerKey, leafOffer](maxOfferedRevisions, nil) // It fails only for a size below 1.
+// releaseOffers forgets the offers of the edits that are stored, so that only pushes in flight fill the cache.
+func (h *Handle) releaseOffers(edits []Edit, results []WriteResult) {
+	for index := range edits {
+		if edit := &edits[index]; len(edit.Path) > 0 && edit.OfferedLeaves != nil && results[index].Err == nil {
+			h.database.offeredLeaves.releaseOffer(h.access.Name, offerKey{edit.ID, edit.Path[0]}, false)
+		}
 	}
-	offer, _ := o.offers.Peek(key)
-	update(&offer)
-	o.offers.Add(key, offer)
 }
 
-// findOffer returns the zero value for an unknown key.
-func (o *offeredLeaves) findOffer(key offerKey) (offer leafOffer) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	if o.offers != nil {
-		offer, _ = o.offers.Peek(key)
+// omitRepeatedOffers returns edits with each run of equal offers given once. Otherwise n leaves would take n² ids.
+func omitRepeatedOffers(edits []Edit) []Edit {
+	encoded := slices.Clone(edits)
+	for index := 1; index < len(edits); index++ {
+		// The edits of one offer share its slice.
+		if leaves, previous := edits[index].OfferedLeaves, edits[index-1].OfferedLeaves; len(leaves) > 0 && len(leaves) == len(previous) && &leaves[0] == &previous[0] {
+			encoded[index].OfferedLeaves, encoded[index].HasPreviousOffer = nil, true
+		}
 	}
-	return offer
+	return encoded
+}
+
+// restoreRepeatedOffers undoes omitRepeatedOffers in place.
+func restoreRepeatedOffers(edits []Edit) {
+	for index := 1; index < len(edits); index++ {
+		if edit := &edits[index]; edit.HasPreviousOffer {
+			edit.OfferedLeaves, edit.HasPreviousOffer = edits[index-1].OfferedLeaves, false
+		}
+	}
 }

@@ -160,6 +160,7 @@ func (d *Database) readPush(content []byte, attachments []revtree.Attachment) (_
 	if err := json.Unmarshal(content, push); err != nil {
 		return nil, fmt.Errorf("%w: pending push: %w", ErrInvalidArgument, err)
 	}
+	restoreRepeatedOffers(push.Edits)
 	return push, nil
 }
 
@@ -217,7 +218,9 @@ func (d *Database) loadPush(record *PendingRecord) (*pendingPush, error) {
 // storeRecord requires that the blobs of push are pinned. Like a Merge, it becomes durable with the next fsync.
 func (d *Database) storeRecord(record *PendingRecord, push *pendingPush) error {
 	superseded := d.inheritSupersededRecords(record, push)
-	content, err := json.Marshal(push, json.OmitZeroStructFields(true), json.Deterministic(true))
+	encoded := *push
+	encoded.Edits = omitRepeatedOffers(push.Edits)
+	content, err := json.Marshal(encoded, json.OmitZeroStructFields(true), json.Deterministic(true))
 	if err != nil {
 		return err
 	}

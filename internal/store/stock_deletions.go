@@ -15,21 +15,45 @@ func (h *Handle) inferStockDeletions(t *transaction, c *change, edit *Edit) (del
 	if edit.IsDeletedAtSource {
 		return []routing.Deletion{{Revision: edit.Path[0].RoutingRevision()}}
 	}
-	isAwaited := func(id revtree.RevisionID) bool {
-		return !isOnPath(edit.Path, id) && !c.state.Contains(id) && !t.wasPruned(c, id)
-	}
-	if slices.ContainsFunc(edit.OfferedLeaves, isAwaited) {
+	if t.awaitsOfferedLeaf(c, edit) {
 		if edit.Deleted {
-			h.database.offeredLeaves.updateOffer(offerKey{h.access.Name, c.id, edit.Path[0]}, func(offer *leafOffer) { offer.isDeferred = true })
+			h.database.offeredLeaves.deferTombstone(h.access.Name, offerKey{c.id, edit.Path[0]})
 		}
 		return nil
 	}
-	for _, path := range h.listUnjudgedTombstones(c, edit) {
-		if t.isParentShared(c, path, iterateLivePaths(c.state, edit)) {
+	tombstonePaths, livePaths := h.listUnjudgedTombstones(c, edit), iterateLivePaths(c.state, edit)
+	if len(tombstonePaths) > 1 {
+		livePaths = slices.Values(slices.Collect(livePaths))
+	}
+	// The verdict depends only on the parent, which is zero if the path has none.
+	verdicts := map[revtree.RevisionID]bool{}
+	for _, path := range tombstonePaths {
+		c.judgedTombstones = append(c.judgedTombstones, path[0])
+		var parent revtree.RevisionID
+		if len(path) > 1 {
+			parent = path[1]
+		}
+		if _, found := verdicts[parent]; !found {
+			verdicts[parent] = t.isParentShared(c, path, livePaths)
+		}
+		if verdicts[parent] {
 			deletions = append(deletions, routing.Deletion{Revision: path[0].RoutingRevision()})
 		}
 	}
 	return deletions
+}
+
+// awaitsOfferedLeaf reports whether a leaf of the offer of edit has yet to arrive. Each search resumes
+// where the previous one ended, so that all leaves of a wide offer together take linear time.
+func (t *transaction) awaitsOfferedLeaf(c *change, edit *Edit) bool {
+	for offset := range edit.OfferedLeaves {
+		index := (c.awaitedLeafIndex + offset) % len(edit.OfferedLeaves)
+		if id := edit.OfferedLeaves[index]; !isOnPath(edit.Path, id) && !c.state.Contains(id) && !t.wasPruned(c, id) {
+			c.awaitedLeafIndex = index
+			return true
+		}
+	}
+	return false
 }
 
 // listUnjudgedTombstones returns the paths of the tombstone in edit, and of the stored ones that have waited for edit.
@@ -38,14 +62,17 @@ func (h *Handle) listUnjudgedTombstones(c *change, edit *Edit) (paths [][]revtre
 		paths = append(paths, edit.Path)
 	}
 	// A document with neither a live leaf nor a deletion still waits for a leaf, even if its offer is lost.
-	isWaiting := c.state.LiveLeafCount() == 0 && len(c.state.Routing().Deletions) == 0
-	if !isWaiting && len(edit.OfferedLeaves) < 2 {
+	if c.state.LiveLeafCount() == 0 && len(c.state.Routing().Deletions) == 0 {
+		for leaf := range c.state.AllLeaves() {
+			paths = append(paths, c.state.Path(leaf.ID))
+		}
 		return paths
 	}
-	for leaf := range c.state.AllLeaves() {
-		if leaf.Deleted && (isWaiting || slices.Contains(edit.OfferedLeaves, leaf.ID) &&
-			h.database.offeredLeaves.findOffer(offerKey{h.access.Name, c.id, leaf.ID}).isDeferred) {
-			paths = append(paths, c.state.Path(leaf.ID))
+	for _, id := range edit.OfferedLeaves {
+		if leaf := c.state.Leaf(id); leaf != nil && leaf.Deleted {
+			if _, isDeferred := h.database.offeredLeaves.findOffer(h.access.Name, offerKey{c.id, id}); isDeferred {
+				paths = append(paths, c.state.Path(id))
+			}
 		}
 	}
 	return paths

@@ -60,6 +60,12 @@ type change struct {
 	// isHidden and isEvictedVersionReplicated are layout.FlagHidden and layout.FlagReplicated. hasOwnEdit is set by a
 	// change that did not come from an upstream.
 	isHidden, isEvictedVersionReplicated, hasOwnEdit bool
+	// spellings is nil until respellPath.
+	spellings *revtree.Spellings
+	// awaitedLeafIndex is where awaitsOfferedLeaf has last found one.
+	awaitedLeafIndex int
+	// judgedTombstones are those of the latest edit that inferStockDeletions has judged.
+	judgedTombstones []revtree.RevisionID
 	// hasNewPathGap sets layout.FlagPathGap.
 	hasNewPathGap bool
 

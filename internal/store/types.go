@@ -101,6 +101,8 @@ type Edit struct {
 	LastLeafError error `json:"-"`
 	// OfferedLeaves lists the leaves of the sender of a replicated edit, if its _revs_diff is known. Write sets it.
 	OfferedLeaves []revtree.RevisionID `json:",omitempty"`
+	// HasPreviousOffer stands for the OfferedLeaves of the previous edit in an encoded pending record.
+	HasPreviousOffer bool `json:",omitzero"`
 	// IsDeletedAtSource tells that the sender of a replicated tombstone has no live leaf of the document.
 	IsDeletedAtSource bool `json:"-"`
 	// OverridesTombstone tells Resolve whether the author has seen a tombstone. Nil overrides all.

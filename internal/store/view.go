@@ -198,7 +198,7 @@ func (h *Handle) viewWide(id string, scope viewScope, visit func(*Document) erro
 
 // DiffRevisions answers CouchDB's _revs_diff, with one result per request.
 func (h *Handle) DiffRevisions(requests []RevisionsRequest) ([]RevisionsDiff, error) {
-	diffs := make([]RevisionsDiff, len(requests))
+	diffs, requests := make([]RevisionsDiff, len(requests)), slices.Clone(requests)
 	// The pointer alone answers for an absent document, and for a request that names only the winner.
 	var pendingIndexes, markedIndexes []int
 	var pendingIDs []string
@@ -230,7 +230,7 @@ func (h *Handle) DiffRevisions(requests []RevisionsRequest) ([]RevisionsDiff, er
 		// A document that is known to be corrupt lacks every revision, so that the peer resends it.
 		diffs[index].Missing = slices.Clone(requests[index].Revisions)
 		if err := h.View(requests[index].ID, func(d *Document) (err error) {
-			diffs[index], err = diffRevisions(d, requests[index].Revisions)
+			diffs[index], err = diffRevisions(d, &requests[index])
 			return err
 		}); err != nil && !errors.Is(err, ErrCorruption) && !errors.Is(err, ErrNotFound) {
 			return nil, err
@@ -238,7 +238,7 @@ func (h *Handle) DiffRevisions(requests []RevisionsRequest) ([]RevisionsDiff, er
 	}
 	err = h.viewMany(pendingIDs, viewRevisions, func(pendingIndex int, d *Document) (err error) {
 		index := pendingIndexes[pendingIndex]
-		diffs[index], err = diffRevisions(d, requests[index].Revisions)
+		diffs[index], err = diffRevisions(d, &requests[index])
 		h.recordOffer(&requests[index], diffs[index].Missing)
 		return err
 	})
@@ -248,11 +248,13 @@ func (h *Handle) DiffRevisions(requests []RevisionsRequest) ([]RevisionsDiff, er
 	return diffs, err
 }
 
-// diffRevisions reports every revision as missing if d is nil, and with an error.
-func diffRevisions(d *Document, revisions []revtree.RevisionID) (RevisionsDiff, error) {
+// diffRevisions reports every revision as missing if d is nil, and with an error. It gives request the spellings that d has.
+func diffRevisions(d *Document, request *RevisionsRequest) (RevisionsDiff, error) {
 	if d == nil {
-		return RevisionsDiff{Missing: slices.Clone(revisions)}, nil
+		return RevisionsDiff{Missing: slices.Clone(request.Revisions)}, nil
 	}
+	request.Revisions = d.State.Respell(request.Revisions)
+	revisions := request.Revisions
 	var diff RevisionsDiff
 	var maxGeneration uint64
 	for _, revision := range revisions {

@@ -30,13 +30,15 @@ func (h *Handle) Write(edits []Edit) ([]WriteResult, error) {
 	if err != nil {
 		return nil, err
 	}
+	h.releaseOffers(edits, results)
 	return results, nil
 }
 
 // applyEdits is Write without the wait.
 func (h *Handle) applyEdits(edits []Edit, point *durabilityPoint) ([]WriteResult, error) {
 	results, order, failedWinners := make([]WriteResult, len(edits)), orderEdits(edits), FailedWinners{}
-	return results, h.database.updateInBatches(len(order), point,
+	var judged []offerKey
+	err := h.database.updateInBatches(len(order), point,
 		func(position int) (string, int) { return edits[order[position]].ID, len(edits[order[position]].Body) },
 		func(t *transaction, position int) (loadError error) {
 			edit, result := &edits[order[position]], &results[order[position]]
@@ -50,8 +52,19 @@ func (h *Handle) applyEdits(edits []Edit, point *durabilityPoint) ([]WriteResult
 			if result.Err != nil && !edit.Deleted && len(edit.Path) > 0 {
 				failedWinners.AddFailure(edit.ID, edit.Path[0], result.Err)
 			}
+			if result.Err == nil {
+				for _, tombstone := range c.judgedTombstones {
+					judged = append(judged, offerKey{edit.ID, tombstone})
+				}
+			}
+			c.judgedTombstones = nil
 			return loadError
 		})
+	// A later offer must not judge these tombstones again, by leaves that are newer than they are.
+	for index := 0; err == nil && index < len(judged); index++ {
+		h.database.offeredLeaves.releaseOffer(h.access.Name, judged[index], true)
+	}
+	return results, err
 }
 
 // loadAndApplyEdit returns an error only if the transaction must fail.
@@ -63,6 +76,9 @@ func (h *Handle) loadAndApplyEdit(t *transaction, c *change, edit *Edit, failedW
 	if err != nil {
 		return result, err
 	}
+	if edit.Path != nil {
+		edit = c.respellPath(edit)
+	}
 	if result.Err = cmp.Or(t.checkLocalIndexEdit(c, edit), failedWinners.checkLastLeaf(c.state, edit)); result.Err == nil {
 		result.Revision, result.Err = h.applyRoutedEdit(t, c, edit)
 	}
@@ -70,6 +86,20 @@ func (h *Handle) loadAndApplyEdit(t *transaction, c *change, edit *Edit, failedW
 		t.noteOwnEdit(c, revtree.Result{Changed: true})
 	}
 	return result, nil
+}
+
+// respellPath returns the replicated edit, or a copy whose path has the spellings that the loaded document c has.
+func (c *change) respellPath(edit *Edit) *Edit {
+	if c.spellings == nil {
+		c.spellings = new(c.state.CollectSpellings())
+	}
+	path := c.spellings.Respell(c.state, edit.Path)
+	if slices.Equal(path, edit.Path) {
+		return edit
+	}
+	respelled := *edit
+	respelled.Path = path
+	return &respelled
 }
 
 // orderEdits returns the indexes of edits in their given order, except that the replicated tombstones of a document
