@@ -1,4 +1,4 @@
-// Package docs checks the links between the repository's Markdown pages.
+// Package docs checks the repository's Markdown pages.
 package docs
 
 import (

@@ -15,7 +15,7 @@ import (
 // testNameVariable holds the name of the test that a child process runs unmarked.
 const testNameVariable = "KNOWN_BUG_TEST"
 
-// ExpectFailure marks t as the test of a bug in docs/known-issues.md or docs/limits.md. It runs the test in a child
+// ExpectFailure marks t as the test of a bug in docs/known-issues.md. It runs the test in a child
 // process, and skips t if the child fails with expectedMessage in its output. Any other result fails t.
 // Call it before the test's setup, and outside any synctest bubble.
 func ExpectFailure(t *testing.T, bugNumber int, expectedMessage string) {
