@@ -26,26 +26,16 @@ func newExportCommand(g *globalOptions) *cobra.Command {
 		Short:   "Print documents as JSON Lines",
 		Long: `Write the winner of each live document as one line, in id order, with attachments inline.
 With --history, write every leaf, conflicts and tombstones included, with its revision ids and routing.
-An export is no snapshot of a database that is being written; a backup is.`,
+An export is no snapshot of a database that is being written; a backup is. It fails if the database is incomplete, or is rebuilt meanwhile.`,
 		Example: "  coppice export orders | jq -r .status\n  coppice export orders orders.jsonl --history",
 		Args:    validateDatabaseArguments(1, 2),
 	}, func(ctx context.Context, c *client.Client, arguments []string) error {
 		path := getArgument(arguments, 1)
 		e := exporter{client: c, database: arguments[0], withHistory: withHistory, diagnostics: g.command.ErrOrStderr()}
-		err := writeOutput(g.command, path, func(w io.Writer) error {
-			e.output = &exportWriter{output: w}
-			export := e.exportWinners
-			if withHistory {
-				export = e.exportLeaves
-			}
-			if err := export(ctx); err != nil {
-				return explainIncompleteResponse(ctx, c, err)
-			}
-			if err := e.output.flush(0); err != nil || !withHistory {
-				return err
-			}
-			return e.exportRetentions(ctx, w)
-		})
+		err := writeOutput(g.command, path, func(w io.Writer) error { return explainIncompleteResponse(ctx, c, e.exportDatabase(ctx, w)) })
+		if err == nil {
+			warnOfLostData(ctx, c, e.diagnostics)
+		}
 		if err == nil && path != "-" {
 			err = g.printResult(g.command, map[string]int{"exported": e.lineCount}, func(w io.Writer) { fmt.Fprintf(w, "Exported %d lines.\n", e.lineCount) })
 		}
@@ -64,6 +54,8 @@ type exporter struct {
 	output      *exportWriter
 	lineCount   int
 	withHistory bool
+	// isSingleResponse tells that one response has supplied every line.
+	isSingleResponse bool
 	// diagnostics names the attachments that the server has lost. lostCount omits the retained ones.
 	diagnostics io.Writer
 	lostCount   int
@@ -84,6 +76,34 @@ func getRowIDs(rows []idRow) []string {
 
 const exportPageLength = 1000
 
+// exportDatabase fails if the database is rebuilt or restored between two of its requests, because the later ones may omit documents.
+func (e *exporter) exportDatabase(ctx context.Context, output io.Writer) error {
+	before, err := getDatabaseInfo(ctx, e.client, e.database)
+	if err != nil {
+		return err
+	}
+	e.output = &exportWriter{output: output}
+	export := e.exportWinners
+	if e.withHistory {
+		export = e.exportLeaves
+	}
+	if err := export(ctx); err != nil {
+		return err
+	} else if err := e.output.flush(0); err != nil || e.isSingleResponse {
+		return err
+	}
+	if e.withHistory {
+		if err := e.exportRetentions(ctx, output); err != nil {
+			return err
+		}
+	}
+	after, err := getDatabaseInfo(ctx, e.client, e.database)
+	if err == nil && after.IncarnationID != before.IncarnationID {
+		return fmt.Errorf("%w: database %q was rebuilt or restored during the export, or another server has answered", errIncompleteResponse, e.database)
+	}
+	return err
+}
+
 func (e *exporter) writeLine(text []byte) error {
 	e.lineCount++
 	return e.output.add(text)
@@ -100,6 +120,7 @@ func (e *exporter) exportWinners(ctx context.Context) error {
 		lastKey = append(lastKey[:0], getLeafKey(text)...)
 		return e.writeLine(text)
 	})); !mayBeLostContent(err) {
+		e.isSingleResponse = true
 		return err
 	}
 	lastID, err := decodeLeafID(lastKey)

@@ -197,6 +197,11 @@ func newFleetAddCommand(g *globalOptions) *cobra.Command {
 				return err
 			}
 		}
+		if len(fleet.listHubs()) > len(earlierHubs) {
+			if fleet.hubDatabases, err = g.listHubDatabases(command.Context(), fleet.Databases, len(earlierHubs)); err != nil {
+				return err
+			}
+		}
 		updates, err := fleet.planHubUpdates(earlierHubs)
 		if err != nil {
 			return err

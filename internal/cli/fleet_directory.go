@@ -43,6 +43,8 @@ type fleetDirectory struct {
 	authority *certificate.Authority
 	// formerHubs is set while a fleet is converted. The new hubs copy the credentials from those.
 	formerHubs []fleetServer
+	// hubDatabases, unless nil, extends Databases by those that only the running hubs name.
+	hubDatabases []string
 }
 
 type fleetServer struct {
@@ -180,9 +182,7 @@ func (f *fleetDirectory) buildConfig(node listedNode, index int) config.Config {
 	}
 	serverURLs := f.listServerURLs(node, index)
 	if node.Role == auth.RoleHub {
-		for _, database := range f.Databases {
-			settings.Links = append(settings.Links, config.Link{Database: database, Peers: serverURLs, TokenFile: nodeTokenFile})
-		}
+		settings.Links = f.buildHubLinks(serverURLs)
 	}
 	databases := slices.Sorted(maps.Keys(node.Grants))
 	if len(databases) == 0 && len(node.Groups) > 0 {
@@ -194,6 +194,20 @@ func (f *fleetDirectory) buildConfig(node listedNode, index int) config.Config {
 	}
 	f.applyShardMap(&settings, node)
 	return settings
+}
+
+func (f *fleetDirectory) getHubDatabases() []string {
+	if f.hubDatabases != nil {
+		return f.hubDatabases
+	}
+	return f.Databases
+}
+
+func (f *fleetDirectory) buildHubLinks(peerURLs []string) (links []config.Link) {
+	for _, database := range f.getHubDatabases() {
+		links = append(links, config.Link{Database: database, Peers: slices.Clone(peerURLs), TokenFile: nodeTokenFile})
+	}
+	return links
 }
 
 // listServerURLs returns the node's own upstreams, then the other hubs, rotated by index to spread first choices.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/internal/config"
+	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/privatefile"
 	"github.com/portmere/coppice/internal/remote"
 )
@@ -36,6 +38,26 @@ func (g *globalOptions) checkNewDatabase(ctx context.Context, database string, h
 	return err
 }
 
+// listHubDatabases returns the databases that an added hub must hold: those of the manifest, and those that the running hubs
+// exchange. On the only hub, that is every database without an upstream.
+func (g *globalOptions) listHubDatabases(ctx context.Context, manifestDatabases []string, hubCount int) ([]string, error) {
+	var served []string
+	if err := g.callServer(ctx, http.MethodGet, "/_all_dbs", nil, &served); err != nil {
+		return nil, err
+	}
+	databases := slices.Clone(manifestDatabases)
+	for _, database := range served {
+		var link node.Link
+		if err := g.callServer(ctx, http.MethodGet, client.JoinPath(database, "_link"), nil, &link); err != nil && remote.GetStatusCode(err) != http.StatusNotFound {
+			return nil, err
+		}
+		if !slices.Contains(databases, database) && len(link.Upstreams) == 0 && (hubCount == 1 || len(link.Peers) > 0) {
+			databases = append(databases, database)
+		}
+	}
+	return databases, nil
+}
+
 // checkOnlyHubCredential refuses a first peer for a hub whose token that peer would reject.
 func (g *globalOptions) checkOnlyHubCredential(ctx context.Context, name string) error {
 	var listing struct {
@@ -55,7 +77,9 @@ type hubUpdate struct {
 	// ConfigFile is the rewritten file. It is empty if the hub's directory has been moved to its machine.
 	ConfigFile string   `json:"config_file,omitzero"`
 	AddedPeers []string `json:"added_peers"`
-	content    []byte
+	// Databases need a link with those peers.
+	Databases []string `json:"databases"`
+	content   []byte
 }
 
 // planHubUpdates changes no file. earlierHubs is a prefix of listHubs.
@@ -65,8 +89,8 @@ func (f *fleetDirectory) planHubUpdates(earlierHubs []fleetServer) (updates []hu
 		addedPeers = append(addedPeers, hub.getURL().String())
 	}
 	for index := 0; index < len(earlierHubs) && addedPeers != nil; index++ {
-		update, path := hubUpdate{Name: earlierHubs[index].Name, AddedPeers: addedPeers}, filepath.Join(f.path, earlierHubs[index].Name, nodeConfigFile)
-		if update.content, err = addPeers(path, addedPeers); err == nil {
+		update, path := hubUpdate{Name: earlierHubs[index].Name, AddedPeers: addedPeers, Databases: f.getHubDatabases()}, filepath.Join(f.path, earlierHubs[index].Name, nodeConfigFile)
+		if update.content, err = addPeers(path, addedPeers, f.buildHubLinks(f.listServerURLs(listedNode{Credential: auth.Credential{Name: update.Name}}, 0))); err == nil {
 			update.ConfigFile = path
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			return nil, newExitError(exitUsage, "add peers to %s: %w", path, err)
@@ -76,9 +100,18 @@ func (f *fleetDirectory) planHubUpdates(earlierHubs []fleetServer) (updates []hu
 	return updates, nil
 }
 
-// addPeers returns the configuration at path, with peers added to each link that has no upstream.
-func addPeers(path string, peers []string) ([]byte, error) {
+// addPeers returns the configuration at path, with peers added to each link that has no upstream. It also adds each
+// of requiredLinks whose database has no link.
+func addPeers(path string, peers []string, requiredLinks []config.Link) ([]byte, error) {
 	return editConfig(path, func(settings *config.Config) {
+		for _, required := range requiredLinks {
+			if !slices.ContainsFunc(settings.Links, func(link config.Link) bool { return link.Database == required.Database }) {
+				if len(settings.Links) > 0 {
+					required.TokenFile = cmp.Or(settings.Links[0].TokenFile, required.TokenFile)
+				}
+				settings.Links = append(settings.Links, required)
+			}
+		}
 		for index := range settings.Links {
 			for _, peer := range peers {
 				if link := &settings.Links[index]; len(link.Upstreams) == 0 && !slices.Contains(link.Peers, peer) {
@@ -120,7 +153,7 @@ func (u *hubUpdate) apply() error {
 }
 
 func (u *hubUpdate) describe() string {
-	step := fmt.Sprintf("add %q to the peers of each link in its configuration", u.AddedPeers)
+	step := fmt.Sprintf("add %q to the peers of each link in its configuration, which needs one for each of %q", u.AddedPeers, u.Databases)
 	if u.ConfigFile != "" {
 		step = fmt.Sprintf("use the rewritten %s, or %s", u.ConfigFile, step)
 	}

@@ -57,6 +57,7 @@ FILE must not exist, and appears only when it is complete. "-" is standard outpu
 		if err != nil {
 			return explainIncompleteResponse(ctx, c, err)
 		}
+		warnOfLostData(ctx, c, g.command.ErrOrStderr())
 		// The file is valid without the confirmation, which a server of 0.4.0 does not take.
 		if backupID != "" {
 			if err := c.DoJSON(ctx, http.MethodPut, client.JoinPath("_backup", backupID), nil, nil); err != nil {

@@ -24,6 +24,14 @@ func printDamage(w io.Writer, damage *store.Damage) {
 	}
 }
 
+// warnOfLostData follows a copy of the server's data. A credential that may not read the status gets no warning.
+func warnOfLostData(ctx context.Context, c *client.Client, diagnostics io.Writer) {
+	var status damageStatus
+	if c.DoJSON(ctx, http.MethodGet, "/_status", nil, &status) == nil && status.Damage != nil && status.Damage.MayHaveLostData {
+		fmt.Fprintf(diagnostics, "coppice: warning: the server's damage alarm is raised: %s\n", quoteIfNeeded(status.Damage.String()))
+	}
+}
+
 func newRepairCommand(g *globalOptions) *cobra.Command {
 	return g.newOfflineCommand(&cobra.Command{
 		Use:     "repair",

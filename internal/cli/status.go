@@ -18,6 +18,7 @@ import (
 )
 
 type databaseInfo struct {
+	IncarnationID  string   `json:"instance_start_time"`
 	DocumentCount  int64    `json:"doc_count"`
 	ConflictCount  int64    `json:"conflict_count"`
 	CompactRunning bool     `json:"compact_running"`

@@ -14,13 +14,30 @@ import (
 func listAuthRoutes() []Route {
 	const get, put, post, remove = http.MethodGet, http.MethodPut, http.MethodPost, http.MethodDelete
 	var routes []Route
-	add := func(method, pattern string, permission Permission, serve func(*exchange) error) {
+	addRoute := func(method, pattern string, permission Permission, requirement databaseRequirement, serve func(*exchange) error) {
 		routes = append(routes, Route{
-			Method: method, Pattern: pattern, Permission: permission, requirement: requireNothing,
+			Method: method, Pattern: pattern, Permission: permission, requirement: requirement,
 			serve: func(e *exchange) error {
 				e.writer.Header().Set("Cache-Control", "no-store")
 				return e.translateAuthError(serve(e))
 			},
+		})
+	}
+	add := func(method, pattern string, permission Permission, serve func(*exchange) error) {
+		requirement := requireNothing
+		if permission == PermissionAdmin {
+			requirement = requireCredentialRecords
+		}
+		addRoute(method, pattern, permission, requirement, serve)
+	}
+	// A node that lacks records may end access, but cannot tell that a name is unknown.
+	addRevocation := func(pattern string, serve func(*exchange) error) {
+		addRoute(remove, pattern, PermissionAdmin, requireNothing, func(e *exchange) error {
+			incompleteError := e.server.node.CheckCredentialRecords()
+			if err := serve(e); incompleteError == nil || !errors.Is(err, auth.ErrNotFound) {
+				return err
+			}
+			return incompleteError
 		})
 	}
 	add(get, "/_session", PermissionPublic, bind((*sessionHandler).getSession))
@@ -32,20 +49,20 @@ func listAuthRoutes() []Route {
 	add(post, node.DeviceReportsPath, PermissionAuthenticated, bind((*credentialHandler).acceptDeviceReports))
 	add(get, "/_credentials", PermissionAdmin, bind((*credentialHandler).listCredentials))
 	add(post, "/_credentials", PermissionAdmin, bind((*credentialHandler).issueCredentials))
-	add(remove, "/_credentials/{id}", PermissionAdmin, bind((*credentialHandler).revokeCredential))
+	addRevocation("/_credentials/{id}", bind((*credentialHandler).revokeCredential))
 	add(get, "/_groups", PermissionAdmin, bind((*credentialHandler).listGroups))
 	add(post, "/_groups/_move", PermissionAdmin, bind((*credentialHandler).moveToGroups))
 	add(put, "/_groups/{id}", PermissionAdmin, bind((*credentialHandler).putGroup))
 	add(remove, "/_groups/{id}", PermissionAdmin, bind((*credentialHandler).removeGroup))
 	add(get, "/_providers", PermissionAdmin, bind((*credentialHandler).listProviders))
 	add(put, "/_providers/{id}", PermissionAdmin, bind((*credentialHandler).putProvider))
-	add(remove, "/_providers/{id}", PermissionAdmin, bind((*credentialHandler).removeProvider))
+	addRevocation("/_providers/{id}", bind((*credentialHandler).removeProvider))
 	add(get, "/_keys", PermissionAdmin, bind((*credentialHandler).listKeys))
 	add(post, "/_keys", PermissionAdmin, bind((*credentialHandler).rotateKey))
-	add(remove, "/_keys/{id}", PermissionAdmin, bind((*credentialHandler).revokeKey))
+	addRevocation("/_keys/{id}", bind((*credentialHandler).revokeKey))
 	add(get, "/_users", PermissionAdmin, bind((*credentialHandler).listUsers))
 	add(put, "/_users/{id}", PermissionAdmin, bind((*credentialHandler).putUser))
-	add(remove, "/_users/{id}", PermissionAdmin, bind((*credentialHandler).removeUser))
+	addRevocation("/_users/{id}", bind((*credentialHandler).removeUser))
 	return routes
 }
 

@@ -74,6 +74,12 @@ func (e *exchange) dispatch() error {
 	if err := e.checkDetached(); err != nil {
 		return err
 	}
+	// Authentication reads the store, and so waits for a rebuild.
+	if e.route.Pattern == "/_up" {
+		if err := e.server.store.CheckAvailable(); err != nil {
+			return err
+		}
+	}
 	if !e.isInProcess {
 		if err := e.authorize(e.route); err != nil {
 			return err
@@ -81,6 +87,11 @@ func (e *exchange) dispatch() error {
 	}
 	if err := e.bindRequest(); err != nil {
 		return err
+	}
+	if e.route.requirement == requireCredentialRecords {
+		if err := e.server.node.CheckCredentialRecords(); err != nil {
+			return err
+		}
 	}
 	if e.server.shards != nil {
 		if isAnswered, err := e.routeToShards(); isAnswered {

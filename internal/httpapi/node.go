@@ -181,16 +181,15 @@ func (h *nodeHandler) confirmBackup() error {
 func (h *nodeHandler) getBackup() error {
 	h.writer.Header().Set("Content-Type", "application/octet-stream")
 	if h.request.Method == http.MethodHead {
-		return nil
+		return h.server.node.CheckComplete()
 	}
-	ctx := h.request.Context()
+	options := store.BackupOptions{CheckComplete: h.server.node.CheckComplete}
 	h.writer.Header().Set(BackupHeader, h.server.store.BeginBackup())
 	if h.getBooleanParameter("object_references", false) {
-		holdName := h.server.store.GenerateHoldName()
-		h.writer.Header().Set(HoldHeader, holdName)
-		return h.server.store.BackupReferences(ctx, &h.response, holdName)
+		options.HoldName = h.server.store.GenerateHoldName()
+		h.writer.Header().Set(HoldHeader, options.HoldName)
 	}
-	return h.server.store.Backup(ctx, &h.response)
+	return h.server.store.WriteBackup(h.request.Context(), &h.response, options)
 }
 
 func (h *nodeHandler) getMetrics() error { return h.delegateRequest(h.server.metrics) }

@@ -39,6 +39,8 @@ const (
 	requireReady    databaseRequirement = iota // exists and is not catching up
 	requireExisting                            // exists
 	requireNothing                             // the route gets no handle
+	// requireCredentialRecords is requireExisting on a node that has caught up on users, credentials and policies. Its route needs no {db}.
+	requireCredentialRecords
 )
 
 const methodCopy = "COPY"
@@ -119,8 +121,8 @@ func ListRoutes() []Route {
 		{get, "/{db}/_diff/{id}", database, bind((*documentReader).getDiff), requireReady},
 		{get, "/{db}/_history/{id}", database, bind((*documentReader).listHistory), requireReady},
 		{post, "/{db}/_revert/{id}", database, bind((*documentWriter).revertRevision), requireReady},
-		{get, "/{db}/_policy", database, bind((*databaseHandler).getPolicy), requireExisting},
-		{put, "/{db}/_policy", admin, bind((*databaseHandler).putPolicy), requireExisting},
+		{get, "/{db}/_policy", database, bind((*databaseHandler).getPolicy), requireCredentialRecords},
+		{put, "/{db}/_policy", admin, bind((*databaseHandler).putPolicy), requireCredentialRecords},
 
 		{get, "/{db}/_sync", database, bind((*syncHandler).acceptSync), requireExisting},
 		{post, "/{db}/_sync", admin, bind((*syncHandler).postSync), requireExisting},
@@ -134,9 +136,9 @@ func ListRoutes() []Route {
 		{get, "/{db}/_upload_status/{id}", admin, bind((*syncHandler).getUploadStatus), requireExisting},
 		{get, "/{db}/_refused/{id}", admin, bind((*syncHandler).exportRefused), requireExisting},
 		{remove, "/{db}/_refused/{id}", admin, bind((*syncHandler).discardRefused), requireExisting},
-		{get, "/{db}/_quarantine", admin, bind((*quarantineHandler).listRecords), requireExisting},
-		{get, "/{db}/_quarantine/{id}", admin, bind((*quarantineHandler).getRecord), requireExisting},
-		{get, "/{db}/_quarantine/{id}/{attachment}", admin, bind((*quarantineHandler).getAttachment), requireExisting},
+		{get, "/{db}/_quarantine", admin, bind((*quarantineHandler).listRecords), requireReady},
+		{get, "/{db}/_quarantine/{id}", admin, bind((*quarantineHandler).getRecord), requireReady},
+		{get, "/{db}/_quarantine/{id}/{attachment}", admin, bind((*quarantineHandler).getAttachment), requireReady},
 		{post, "/{db}/_quarantine/{id}/_release", admin, bind((*quarantineHandler).releaseRecord), requireReady},
 		{remove, "/{db}/_quarantine/{id}", admin, bind((*quarantineHandler).discardRecord), requireReady},
 		{get, "/{db}/_devices", admin, bind((*syncHandler).listDevices), requireExisting},

@@ -40,7 +40,7 @@ func (n *Node) AuthStatus() *AuthStatus {
 		}
 	}
 	l.mutex.Unlock()
-	if !verdict.Credentials.AdmitsClients() {
+	if !verdict.Credentials.AdmitsClients() || verdict.LacksCredentialRecords {
 		status.Refusal = newNotReadyError(authDatabase, verdict).Error()
 	}
 	if !verdict.IsFollowing {

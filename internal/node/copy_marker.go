@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"crypto/rand"
 	"errors"
 	"io/fs"
 	"os"
@@ -19,8 +20,9 @@ import (
 // while a marker file has the recorded time. A restore over the directory keeps existing files, so
 // each start, stop and flush after a change replaces the marker, and no earlier record matches it.
 //
-// Where files have no creation time, chmod, chown and an SELinux relabel change the marker's time too. So the empty
-// marker also reserves disk blocks, which those operations keep and which no copy has.
+// Where files have no creation time, chmod, chown and an SELinux relabel change the marker's time too. So the
+// marker also reserves disk blocks, which those operations keep and which no copy has. Its content is unique, so that a
+// restore which skips equal files rewrites it.
 const (
 	copyMarkerFileName  = "copy-marker"
 	directoryIDFileName = "directory-id"
@@ -39,6 +41,8 @@ type directoryRecord struct {
 	MarkerTime int64 `json:"marker_time"`
 	// ModificationTime is that of the marker, in nanoseconds.
 	ModificationTime int64 `json:"modification_time,omitzero"`
+	// HasCreationTime tells that MarkerTime is a creation time, which identifies the marker by itself.
+	HasCreationTime bool `json:"has_creation_time,omitzero"`
 	// UsesAlternate selects one of two marker names, so that the recorded marker exists during its replacement.
 	UsesAlternate bool `json:"uses_alternate"`
 	// StopTime and StartTime enclose the longest downtime that ended within downtimeRetention before the latest start.
@@ -66,7 +70,8 @@ func readDirectoryRecord(directory string) (record directoryRecord, err error) {
 		record = directoryRecord{}
 	}
 	markerTime, err := readChangeTime(record.getMarkerPath(directory))
-	if info, err := os.Stat(record.getMarkerPath(directory)); err == nil && info.ModTime().UnixNano() == record.ModificationTime && hasReservedBlocks(info) {
+	if info, err := os.Stat(record.getMarkerPath(directory)); err == nil && info.ModTime().UnixNano() == record.ModificationTime && hasReservedBlocks(info) &&
+		(!record.HasCreationTime || readCreationTime(record.getMarkerPath(directory)) == 0) {
 		markerTime = record.MarkerTime
 	}
 	switch {
@@ -89,7 +94,7 @@ func readDirectoryRecord(directory string) (record directoryRecord, err error) {
 // replaceMarker stores r with a new marker. After an error or a crash, the stored record still matches its marker.
 func (r *directoryRecord) replaceMarker(directory string) (err error) {
 	next := directoryRecord{ID: r.ID, UsesAlternate: !r.UsesAlternate, StopTime: r.StopTime, StartTime: r.StartTime}
-	if err := privatefile.Write(next.getMarkerPath(directory), nil); err != nil {
+	if err := privatefile.Write(next.getMarkerPath(directory), []byte(rand.Text())); err != nil {
 		return err
 	}
 	reserveBlocks(next.getMarkerPath(directory))
@@ -97,11 +102,11 @@ func (r *directoryRecord) replaceMarker(directory string) (err error) {
 	if err != nil {
 		return err
 	}
-	next.ModificationTime = info.ModTime().UnixNano()
+	next.ModificationTime, next.HasCreationTime = info.ModTime().UnixNano(), readCreationTime(next.getMarkerPath(directory)) != 0
 	if next.MarkerTime, err = readChangeTime(next.getMarkerPath(directory)); err != nil {
 		return err
 	}
-	content, _ := json.Marshal(next) // It has only numbers, times and a boolean.
+	content, _ := json.Marshal(next) // It has only numbers, times and booleans.
 	if err := privatefile.Write(filepath.Join(directory, directoryIDFileName), content); err != nil {
 		return err
 	}
@@ -153,6 +158,12 @@ func (n *Node) replaceCopyMarker() {
 	}
 }
 
+// isFromOtherDirectory tells whether the link of database has last started in a directory with another id.
+func (n *Node) isFromOtherDirectory(database *store.Database) bool {
+	storedID, _ := database.GetMetadata(directoryIDKey) // detectCopy reports an error.
+	return storedID != nil && !bytes.Equal(storedID, store.EncodeMetadata(directoryIDKey, n.directoryID).Value)
+}
+
 // detectCopy tells whether database has been copied and has not caught up since.
 func (n *Node) detectCopy(database *store.Database) (isCopy bool, err error) {
 	if n.options.Store.FS != nil {
@@ -166,7 +177,7 @@ func (n *Node) detectCopy(database *store.Database) (isCopy bool, err error) {
 		return true, err
 	case bytes.Equal(storedID, entry.Value):
 		return copied != nil, nil
-	case storedID == nil:
+	case storedID == nil && (!n.isDiskCopied || !n.mayBeNewerThanDisk(database)):
 		return copied != nil, database.PutMetadata(entry)
 	}
 	return true, database.PutMetadata(entry, store.EncodeMetadata(copiedKey, getEpochStart(database)))

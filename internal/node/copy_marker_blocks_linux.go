@@ -8,10 +8,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// markerReservedBytes exceeds what a file system allocates for the attributes of an empty file.
+// markerReservedBytes exceeds what a file system allocates for the content and the attributes of a marker.
 const markerReservedBytes = 32 << 10
 
-// reserveBlocks allocates blocks beyond the end of the empty file at path. After a failure, only its time identifies it.
+// reserveBlocks allocates blocks beyond the end of the file at path. After a failure, only its time identifies it.
 func reserveBlocks(path string) {
 	if file, err := os.OpenFile(path, os.O_WRONLY, 0); err == nil {
 		_ = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, markerReservedBytes)

@@ -3,6 +3,8 @@
 package node
 
 import (
+	"bytes"
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -44,7 +46,7 @@ func TestChangedMarkerTimeAloneIsNoCopy(t *testing.T) {
 	if info, err := os.Stat(record.getMarkerPath(directory)); err == nil && !hasReservedBlocks(info) {
 		t.Skip("the file system cannot reserve blocks")
 	}
-	record.MarkerTime-- // as after a chmod where files have no creation time
+	record.MarkerTime, record.HasCreationTime = record.MarkerTime-1, false // as after a chmod where files have no creation time
 	content, err := json.Marshal(record)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(directory, directoryIDFileName), content, 0o600))
@@ -52,6 +54,30 @@ func TestChangedMarkerTimeAloneIsNoCopy(t *testing.T) {
 	for path, isCopy := range map[string]bool{directory: false, copyDirectory: true} {
 		if read, err := readDirectoryRecord(path); err != nil || (read.ID != record.ID) != isCopy {
 			t.Errorf("readDirectoryRecord(%q) = %+v, %v; expected a new id: %v", path, read, err, isCopy)
+		}
+	}
+}
+
+// A restore by checksum keeps a file with equal content, and gives it the modification time of the copy.
+func TestRestoreByChecksumIsACopy(t *testing.T) {
+	for _, hasCreationTime := range []bool{true, false} {
+		directory, record := t.TempDir(), directoryRecord{ID: 7}
+		require.NoError(t, record.replaceMarker(directory))
+		copied, path := record, record.getMarkerPath(directory)
+		copiedMarker, err := os.ReadFile(path)
+		require.NoError(t, errors.Join(err, record.replaceMarker(directory), record.replaceMarker(directory)))
+
+		copied.MarkerTime-- // File times may be too coarse to differ.
+		copied.HasCreationTime = copied.HasCreationTime && hasCreationTime
+		// With a creation time, even a marker that keeps its blocks must not pass.
+		if current, _ := os.ReadFile(path); !copied.HasCreationTime && !bytes.Equal(current, copiedMarker) {
+			require.NoError(t, os.WriteFile(path, copiedMarker, 0o600))
+		}
+		content, err := json.Marshal(copied)
+		require.NoError(t, errors.Join(err, os.WriteFile(filepath.Join(directory, directoryIDFileName), content, 0o600)))
+		require.NoError(t, os.Chtimes(path, time.Time{}, time.Unix(0, copied.ModificationTime)))
+		if read, err := readDirectoryRecord(directory); err != nil || read.ID == copied.ID {
+			t.Errorf("readDirectoryRecord() with hasCreationTime=%t = %+v, %v; expected a new id", hasCreationTime, read, err)
 		}
 	}
 }

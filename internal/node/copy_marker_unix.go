@@ -10,3 +10,6 @@ func readChangeTime(path string) (int64, error) {
 	err := unix.Stat(path, &status)
 	return status.Ctim.Nano(), err
 }
+
+// readCreationTime returns 0, because readChangeTime uses none.
+func readCreationTime(string) int64 { return 0 }

@@ -14,3 +14,9 @@ func readChangeTime(path string) (int64, error) {
 	attributes, _ := info.Sys().(*syscall.Win32FileAttributeData)
 	return attributes.CreationTime.Nanoseconds(), nil
 }
+
+// readCreationTime returns 0 after an error.
+func readCreationTime(path string) int64 {
+	creationTime, _ := readChangeTime(path)
+	return creationTime
+}

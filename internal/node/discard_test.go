@@ -148,7 +148,7 @@ func TestDiscardThatAStaleHubAnswersEndsWithTheNewestState(t *testing.T) {
 						defer f.mutex.Unlock()
 						f.unreachable = name
 					}
-					current := f.add("current", node.RoleHub, node.Link{})
+					current := f.addUnlinkedHub("current")
 					stale := f.add("stale", node.RoleHub, node.Link{Peers: buildURLs("current"), Manual: true})
 					f.setGrant("tablet", crewChannels, nil)
 					tablet := f.add("tablet", node.RoleTablet, node.Link{Upstreams: buildURLs("current", "stale"), Channels: channels, Token: "tablet", Manual: true})
@@ -178,7 +178,7 @@ func TestDiscardAfterAChangeOfTheOnlyUpstreamEndsWithTheNewestState(t *testing.T
 	for _, channels := range [][]string{crewChannels, nil} {
 		t.Run(fmt.Sprint(channels), func(t *testing.T) {
 			runFleetTest(t, func(t *testing.T, f *fleet) {
-				current := f.add("current", node.RoleHub, node.Link{})
+				current := f.addUnlinkedHub("current")
 				stale := f.add("stale", node.RoleHub, node.Link{Peers: buildURLs("current"), Manual: true})
 				f.setGrant("tablet", crewChannels, nil)
 				tablet := f.add("tablet", node.RoleTablet, node.Link{Upstreams: buildURLs("current"), Channels: channels, Token: "tablet", Manual: true})

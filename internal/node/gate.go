@@ -60,6 +60,9 @@ func (n *Node) startGate(lifetime context.Context, database *store.Database, l *
 	if config.IsEmpty && l != nil && len(l.settings.Peers) > 0 {
 		config.HasEmptyDisk, config.IsEstablished = n.lacksCredentials(), !config.HoldsCredentials && n.hasCaughtUpOnCredentials()
 	}
+	if config.IsEmpty && l != nil && n.isDiskRestored && n.mayBeNewerThanDisk(database) {
+		config.HasEmptyDisk = true
+	}
 	// Unlike a new depot, a new gateway has no use without its upstreams, and would deny the documents of an unreachable shard.
 	// So would a new replica of a shard.
 	if _, isReplica := n.findOwnShard(database.Name()); config.IsEmpty && l != nil && (l.isShardLink() || isReplica) {
@@ -93,6 +96,22 @@ func isNewDatabase(database *store.Database) bool {
 	return database.DurableSequence() == 0 && !database.NeedsRecovery()
 }
 
+// inspectDisk precedes the first link. It finds whether any database shows that the whole disk is old.
+func (n *Node) inspectDisk() {
+	for _, name := range n.store.DatabaseNames() {
+		// Nothing ends the recovery of a tablet's authDatabase.
+		if database, err := n.store.Database(name); err == nil && (name != authDatabase || n.options.Role != RoleTablet) {
+			n.isDiskRestored = n.isDiskRestored || database.MayLackAnyDocument()
+			n.isDiskCopied = n.isDiskCopied || !n.directory.copyTime.IsZero() && n.isFromOtherDirectory(database)
+		}
+	}
+}
+
+// mayBeNewerThanDisk tells whether the node starts without database, which an old disk may have preceded.
+func (n *Node) mayBeNewerThanDisk(database *store.Database) bool {
+	return isNewDatabase(database) && database.Name() != authDatabase && !notify.IsClosed(n.linksStarted)
+}
+
 // lacksCredentials tells whether authDatabase is absent or counts as empty. That of a hub that
 // fleet init prepared, or that ran before it had a link, does not.
 func (n *Node) lacksCredentials() bool {
@@ -117,6 +136,7 @@ func (n *Node) hasCaughtUpOnCredentials() bool {
 
 func (l *link) startGate(wasServing bool) *gate {
 	config := readiness.Config{IsManual: l.isManual(), WasServing: wasServing, HasCaughtUp: !l.stored.LastComplete.IsZero()}
+	config.HasDepotToken = l.node.options.Role == RoleDepot && auth.GetRole(l.settings.Token) == auth.RoleDepot
 	for _, group := range l.groups {
 		config.ServerCounts = append(config.ServerCounts, len(group.urls))
 	}

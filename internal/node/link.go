@@ -356,6 +356,23 @@ func (l *link) newClient(group *serverGroup, continuous bool, onProgress func(re
 	return client
 }
 
+// newSyncClient returns the client of a one-shot sync. Beside continuous sessions, it lets the gate's pulls end a recovery.
+func (l *link) newSyncClient(ctx context.Context, group *serverGroup, onProgress func(replicate.Progress)) *replicate.Client {
+	client := l.newClient(group, false, onProgress)
+	if client.CheckRecovery != nil {
+		client.CheckRecovery = func() error {
+			for changed := l.node.WatchReadiness(); l.gate.verdict.Load().AwaitsOtherUpstreams && ctx.Err() == nil; changed = l.node.WatchReadiness() {
+				select {
+				case <-changed:
+				case <-ctx.Done():
+				}
+			}
+			return l.checkRecovery()
+		}
+	}
+	return client
+}
+
 // newOvertakingCheck returns replicate.ClientOptions.IsOvertaken for a one-shot sync that starts now, beside the sessions of continuous.
 func (l *link) newOvertakingCheck(continuous *serverGroup) func() bool {
 	startSequence, isOvertaken := l.database.AppliedSequence(), false
@@ -463,13 +480,26 @@ func (n *Node) syncCredentials(ctx context.Context, l *link) error {
 	if auth == nil || auth == l || !hasPeers && !auth.isManual() {
 		return nil
 	}
-	if _, err := auth.syncOnce(ctx, nil); err != nil && hasPeers && auth.database.DurableSequence() > 0 {
+	if _, err := auth.syncOnce(ctx, nil); err != nil && hasPeers && (auth.database.DurableSequence() > 0 || auth.isManual() && auth.database.NeedsRecovery()) {
 		return fmt.Errorf("sync credentials and revocations: %w", err)
 	}
 	return nil
 }
 
+// syncOnce succeeds on a manual link only if the database then serves. A recovery that a later peer begins needs another
+// delivery of the earlier ones, and no pull of the gate provides that.
 func (l *link) syncOnce(ctx context.Context, onProgress func(replicate.Progress)) (result replicate.Result, err error) {
+	for range 2 {
+		if result, err = l.syncGroups(ctx, onProgress); err != nil || !l.isManual() || !l.gate.verdict.Load().Documents.AwaitsCatchUp() {
+			return result, err
+		}
+	}
+	err = l.checkRecovery()
+	result.CaughtUp = result.CaughtUp && err == nil
+	return result, err
+}
+
+func (l *link) syncGroups(ctx context.Context, onProgress func(replicate.Progress)) (result replicate.Result, err error) {
 	ctx, cancel := notify.BindContext(ctx, l.lifetime)
 	defer cancel(nil)
 	select {
@@ -485,7 +515,7 @@ func (l *link) syncOnce(ctx context.Context, onProgress func(replicate.Progress)
 				group = &serverGroup{urls: group.urls, isPeer: group.isPeer, continuous: group}
 			}
 			var err error
-			result, err = l.newClient(group, false, onProgress).RunOnce(ctx)
+			result, err = l.newSyncClient(ctx, group, onProgress).RunOnce(ctx)
 			failures = append(failures, err)
 			if l.isManual() {
 				l.finishManualSession(ctx, group)

@@ -95,6 +95,8 @@ type Node struct {
 	// directoryID changes when the data directory is copied or restored. Only Open, runFlushes and Close use
 	// directory and markedSequenceSum.
 	directoryID int64
+	// isDiskRestored and isDiskCopied describe the disk at the start.
+	isDiskRestored, isDiskCopied bool
 	// resumedStateTime is directoryRecord.StopTime.
 	resumedStateTime  time.Time
 	markedSequenceSum uint64
@@ -194,6 +196,7 @@ func startOnStore(options Options, s *store.Store) (*Node, error) {
 	if err := n.loadDirectoryID(); err != nil {
 		return nil, fmt.Errorf("identify the data directory: %w", err)
 	}
+	n.inspectDisk()
 	var err error
 	if n.shards, err = n.newShardFollower(); err != nil {
 		return nil, err

@@ -43,15 +43,38 @@ func newNotReadyError(database string, verdict *readiness.Verdict) error {
 func (n *Node) CheckReady(database string) error {
 	names := []string{authDatabase, database}
 	if database == "" {
-		var err error
-		if names, err = n.listServedDatabases(); err != nil {
-			return cmp.Or(n.CheckReady(authDatabase), err)
+		if err := n.CheckUp(); err != nil {
+			return err
 		}
+		names, _ = n.listServedDatabases() // CheckUp returns the error.
 	}
 	for _, name := range names {
-		if verdict := n.GetVerdict(name); verdict.Documents.AwaitsCatchUp() || database == "" && !verdict.IsUp {
+		if verdict := n.GetVerdict(name); verdict.Documents.AwaitsCatchUp() {
 			return newNotReadyError(name, verdict)
 		}
+	}
+	return nil
+}
+
+// CheckComplete fails unless every database that the node serves can list its documents, and its credentials.
+func (n *Node) CheckComplete() error {
+	names, err := n.listServedDatabases()
+	for _, name := range names {
+		if err := n.checkListings(name); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(err, n.CheckCredentialRecords())
+}
+
+// CheckCredentialRecords returns an error that wraps ErrNotReady while the node knows that it may lack users, credentials or revocations.
+// It also fails while the store is unavailable.
+func (n *Node) CheckCredentialRecords() error {
+	if err := n.store.CheckAvailable(); err != nil {
+		return err
+	}
+	if verdict := n.GetVerdict(authDatabase); verdict.LacksCredentialRecords {
+		return newNotReadyError(authDatabase, verdict)
 	}
 	return nil
 }

@@ -63,7 +63,7 @@ type observedSession struct {
 }
 
 // observeSessions extends the callbacks of client, whose servers are urls of group.
-func (l *link) observeSessions(client *replicate.Client, group *serverGroup, urls []string) {
+func (l *link) observeSessions(client *replicate.Client, group *serverGroup, urls []string) *sessionObserver {
 	o := &sessionObserver{
 		link: l, source: slices.Index(l.groups, cmp.Or(group.continuous, group)), isAdditional: group.continuous != nil, isPeer: group.isPeer,
 		partialServers: make(map[string]bool), urls: urls,
@@ -107,7 +107,7 @@ func (l *link) observeSessions(client *replicate.Client, group *serverGroup, url
 		client.CheckRecovery = l.checkRecovery
 	}
 	if o.isAdditional {
-		return
+		return o
 	}
 	client.OnFailure = func(err error) {
 		onFailure(err)
@@ -119,6 +119,7 @@ func (l *link) observeSessions(client *replicate.Client, group *serverGroup, url
 	client.OnRoundEnd = func(isPartial bool) {
 		l.gate.reportEvent(readiness.RoundEnded{Source: o.source, IsPartial: isPartial, IsExhausted: o.isExhausted()})
 	}
+	return o
 }
 
 // checkRecovery returns an error while the database awaits a complete server.
@@ -330,17 +331,18 @@ func (l *link) runPulls(source int) {
 				return
 			}
 		}
+		ended := readiness.PullEnded{Source: source}
 		for _, serverURL := range l.groups[source].urls {
 			if verdict := l.gate.verdict.Load(); verdict.Reason != "" || verdict.Coverage != nil {
-				l.pullOnce(l.groups[source], serverURL)
+				ended.IsInterrupted = l.pullOnce(l.groups[source], serverURL) || ended.IsInterrupted
 			}
 		}
-		l.gate.reportEvent(readiness.PullEnded{Source: source})
+		l.gate.reportEvent(ended)
 	}
 }
 
 // pullOnce leaves the link's status alone. The gate repeats it after a failure.
-func (l *link) pullOnce(continuous *serverGroup, serverURL string) {
+func (l *link) pullOnce(continuous *serverGroup, serverURL string) (isInterrupted bool) {
 	group := &serverGroup{urls: []string{serverURL}, isPeer: continuous.isPeer, continuous: continuous}
 	client := l.node.newClient(l.database, func(replicate.Server) (replicate.ClientOptions, error) {
 		options := l.prepareSession(group, false)
@@ -348,9 +350,11 @@ func (l *link) pullOnce(continuous *serverGroup, serverURL string) {
 		return options, nil
 	})
 	client.Servers = l.listServers(group.urls)
-	l.observeSessions(client, group, group.urls)
+	o := l.observeSessions(client, group, group.urls)
+	client.OnFailure = func(error) { isInterrupted = isInterrupted || o.session.conn != nil }
 	_ = l.node.supervisor.RunOnline(l.lifetime, func(ctx context.Context) error {
 		_, err := client.RunOnce(ctx)
 		return err
 	})
+	return isInterrupted && !o.session.hasDelivered
 }

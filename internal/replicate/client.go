@@ -55,7 +55,7 @@ type Client struct {
 	// OnRoundEnd, if set, reports that every server was tried and none was complete. It tells
 	// whether one of them delivered the channels that it holds.
 	OnRoundEnd func(partial bool)
-	// CheckRecovery, if set, follows each successful session of RunOnce. After an error the next server is tried.
+	// CheckRecovery, if set, follows each successful session of RunOnce. After an error the next server is tried, and the check is repeated after OnRoundEnd.
 	CheckRecovery func() error
 	// NewStandbyClient, if set, returns a Client with only the server at serverIndex, whose RunOnce may run beside a session of this one.
 	NewStandbyClient func(serverIndex int) *Client

@@ -35,7 +35,8 @@ func (c *Client) RunOnce(ctx context.Context) (Result, error) {
 	c.total = Progress{}
 	for failedRounds := 0; ; {
 		var failures []error
-		var partial *Result
+		// unrecovered is a result that only CheckRecovery has refused.
+		var partial, unrecovered *Result
 		progressed, retryable := false, false
 		for dial := range c.iterateRound(ctx, c.listServersFrom(0)) {
 			options, err := c.prepareSession(dial)
@@ -49,6 +50,8 @@ func (c *Client) RunOnce(ctx context.Context) (Result, error) {
 				return total, context.Cause(ctx)
 			case (err == nil || result.hasOnlyLaterChanges()) && !result.needsOtherServer() && c.checkRecovery() == nil:
 				return total, checkComplete(total)
+			case err == nil && !result.needsOtherServer():
+				partial, unrecovered = new(total), new(total)
 			case err == nil:
 				partial = new(total)
 			default:
@@ -61,6 +64,9 @@ func (c *Client) RunOnce(ctx context.Context) (Result, error) {
 			return total, context.Cause(ctx)
 		}
 		c.reportRoundEnd(partial != nil)
+		if unrecovered != nil && c.checkRecovery() == nil {
+			return *unrecovered, checkComplete(*unrecovered)
+		}
 		failedRounds++
 		if progressed {
 			failedRounds = 0

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"math"
 
@@ -13,30 +14,51 @@ import (
 	"github.com/portmere/coppice/internal/store/layout"
 )
 
-// Backup writes one consistent, durable snapshot of all databases and their blobs to destination.
+// errBackupOutdated fails a backup during which a database was found to lack changes that it once had.
+var errBackupOutdated = fmt.Errorf("%w: a database was found to be old or incomplete during the backup", ErrUnavailable)
+
+// BackupOptions configure WriteBackup.
+type BackupOptions struct {
+	// HoldName, unless empty, makes the backup name the objects of attachments and not read them.
+	// Before the backup is complete, a hold with that name keeps them from deletion.
+	HoldName string
+	// CheckComplete, unless nil, precedes the first byte. After it, a new IncarnationID fails the backup with errBackupOutdated.
+	CheckComplete func() error
+}
+
+// Backup is WriteBackup without options.
+func (s *Store) Backup(ctx context.Context, destination io.Writer) error {
+	return s.WriteBackup(ctx, destination, BackupOptions{})
+}
+
+// BackupReferences is WriteBackup with a HoldName.
+func (s *Store) BackupReferences(ctx context.Context, destination io.Writer, holdName string) error {
+	return s.WriteBackup(ctx, destination, BackupOptions{HoldName: holdName})
+}
+
+// WriteBackup writes one consistent, durable snapshot of all databases and their blobs to destination.
 // The store stays online. A document or blob that fails verification fails the backup, which
 // then raises the alarm for every damaged document and starts its repair. Once that alarm is acknowledged,
-// a backup lists a lost attachment as missing content instead.
-func (s *Store) Backup(ctx context.Context, destination io.Writer) error {
-	return s.streamBackup(ctx, destination, "")
-}
-
-// BackupReferences is Backup, except that it names the objects of attachments and does not read them.
-// Before the backup is complete, a hold called holdName keeps them from deletion.
-func (s *Store) BackupReferences(ctx context.Context, destination io.Writer, holdName string) error {
-	if s.bucket == nil {
+// a backup lists a lost attachment as missing content instead. Until then, its restore raises the alarm too.
+func (s *Store) WriteBackup(ctx context.Context, destination io.Writer, options BackupOptions) error {
+	if options.HoldName != "" && s.bucket == nil {
 		return ErrNoObjectStorage
-	}
-	if err := s.bucket.CheckAvailable(); err != nil {
+	} else if err := s.bucket.CheckAvailable(); options.HoldName != "" && err != nil {
 		return err
 	}
-	return s.streamBackup(ctx, destination, holdName)
-}
-
-func (s *Store) streamBackup(ctx context.Context, destination io.Writer, holdName string) error {
 	g, err := s.getCatalogSnapshot()
 	if err != nil {
 		return err
+	}
+	writeOptions := backup.Options{HoldName: options.HoldName, Bucket: s.bucket, Logger: s.options.Logger}
+	if options.CheckComplete != nil {
+		writeOptions.CheckCurrent = g.newIncarnationCheck()
+		if err := options.CheckComplete(); err != nil {
+			return err
+		}
+	}
+	if alarm := s.getAlarmState(); alarm.MayHaveLostData {
+		writeOptions.Loss = alarm.String()
 	}
 	ctx, cancel := g.engine.Closing.BindContext(ctx)
 	defer cancel()
@@ -52,7 +74,7 @@ func (s *Store) streamBackup(ctx context.Context, destination io.Writer, holdNam
 	finished := make(chan struct{})
 	go func() {
 		defer close(finished)
-		sink.CloseWithError(s.writeBackup(ctx, g.engine, sink, holdName))
+		sink.CloseWithError(s.writeBackup(ctx, g.engine, sink, writeOptions))
 	}()
 	_, err = io.Copy(destination, source)
 	source.CloseWithError(err)
@@ -61,7 +83,8 @@ func (s *Store) streamBackup(ctx context.Context, destination io.Writer, holdNam
 	}
 	cancel()
 	<-finished
-	if errors.Is(err, ErrCorruption) || blob.IsLost(err) {
+	// The rebuild that replaces a failed engine waits for every reader.
+	if g.engine.Failure.Err() == nil && (errors.Is(err, ErrCorruption) || blob.IsLost(err)) {
 		damagedIDs := make(map[*Database][]string)
 		_, scrubError := s.checkInvariants(func(d *Database, id string) {
 			d.rereadDocument(id)
@@ -75,7 +98,23 @@ func (s *Store) streamBackup(ctx context.Context, destination io.Writer, holdNam
 	return err
 }
 
-func (s *Store) writeBackup(ctx context.Context, e *engine, sink io.Writer, holdName string) error {
+// newIncarnationCheck returns a function that fails once a database of g has another IncarnationID than now.
+func (g *catalogSnapshot) newIncarnationCheck() func() error {
+	incarnationIDs := make(map[*Database]uint64, len(g.databases))
+	for _, d := range g.databases {
+		incarnationIDs[d] = d.IncarnationID()
+	}
+	return func() error {
+		for d, id := range incarnationIDs {
+			if d.IncarnationID() != id {
+				return fmt.Errorf("%w: %q", errBackupOutdated, d.name)
+			}
+		}
+		return nil
+	}
+}
+
+func (s *Store) writeBackup(ctx context.Context, e *engine, sink io.Writer, options backup.Options) error {
 	// Holding blobCollection shared keeps every blob of the snapshot on disk.
 	if err := s.blobCollection.Acquire(ctx, 1); err != nil {
 		return err
@@ -86,7 +125,7 @@ func (s *Store) writeBackup(ctx context.Context, e *engine, sink io.Writer, hold
 		for _, d := range databases {
 			source.spaces, source.databases[d.space] = append(source.spaces, d.space), d
 		}
-		return backup.Write(ctx, sink, source, backup.Options{HoldName: holdName, Bucket: s.bucket, Logger: s.options.Logger})
+		return backup.Write(ctx, sink, source, options)
 	})
 }
 

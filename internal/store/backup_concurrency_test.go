@@ -2,6 +2,8 @@ package store
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -9,9 +11,12 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/test/require"
@@ -80,4 +85,53 @@ func TestUnreadableAttachmentIsNoMissingStub(t *testing.T) {
 	_, err := writeEdit(f.Handle, edit)
 	isFailing.Store(false)
 	require.ErrorIs(t, err, ErrUnavailable)
+}
+
+func TestBackupFailsIfTheDatabaseIsFoundOldMeanwhile(t *testing.T) {
+	f := newFixture(t)
+	var archive bytes.Buffer
+	err := f.store.WriteBackup(t.Context(), writerFunction(func(data []byte) (int, error) {
+		require.NoError(t, f.db.MarkRolledBack(0))
+		return archive.Write(data)
+	}), BackupOptions{CheckComplete: func() error { return nil }})
+	require.ErrorIs(t, err, errBackupOutdated)
+	requireEqual(t, "the archive verifies", VerifyBackup(&archive) == nil, false)
+}
+
+func TestBackupDoesNotWaitForACompactionBehindASlowBackup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		source, sink := io.Pipe()
+		var group errgroup.Group
+		group.Go(func() error { return errors.Join(f.store.Backup(t.Context(), sink), sink.Close()) })
+		_, err := io.CopyN(io.Discard, source, int64(len("coppice backup 1\n")+1))
+		require.NoError(t, err)
+		group.Go(func() error { return f.db.Compact(t.Context()) })
+		time.Sleep(time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		backupError := f.store.Backup(ctx, io.Discard)
+		_, err = io.Copy(io.Discard, source)
+		require.NoError(t, errors.Join(backupError, err, group.Wait()))
+	})
+}
+
+func TestScrubEndsWhenTheEngineIsReplaced(t *testing.T) {
+	f := newFixture(t)
+	f.isDamaged = true
+	for _, id := range []string{"a", "b", "c"} {
+		f.replaceAttachment(id, "pixels of "+id)
+	}
+	for _, path := range readDiskImage(t, f.options.FS).listPaths(blobDirectoryName) {
+		require.NoError(t, f.options.FS.Remove(f.store.joinPath(path)))
+	}
+	visitCount := 0
+	_, err := f.store.checkInvariants(func(d *Database, _ string) {
+		visitCount++
+		d.engine.Failure.Set(ErrUnavailable)
+		<-d.engine.Closing.Done()
+		requireEqual(t, "the store is available during the replacement", f.store.CheckAvailable() == nil, false)
+	})
+	require.ErrorIs(t, err, ErrUnavailable)
+	requireEqual(t, "documents visited", visitCount, 1)
 }

@@ -216,7 +216,7 @@ func (s *Store) probeDisk() error {
 		return nil // The store is being opened or restored.
 	}
 	if g.engine == nil || g.engine.ReadOnlyCause != nil || g.engine.Acquire() != nil {
-		return s.CheckAvailable()
+		return s.current.Load().checkOpened()
 	}
 	defer g.engine.Release()
 	return g.engine.ProbeLog()

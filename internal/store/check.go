@@ -51,8 +51,8 @@ func (s *Store) checkInvariants(onDamagedDocument func(d *Database, id string)) 
 			}
 			c.checkDatabase()
 			report.DatabaseCount++
-			if c.objectError != nil {
-				return c.objectError
+			if err := cmp.Or(c.objectError, g.engine.Closing.Err()); err != nil {
+				return err
 			}
 		}
 		return nil
@@ -142,6 +142,10 @@ func (c *checker) checkDocuments() error {
 			return cmp.Or(cmp.Compare(a.localityKey, b.localityKey), cmp.Compare(a.sequence, b.sequence))
 		})
 		for _, p := range group {
+			// Each read of a damaged block takes long, and the replacement of the engine waits for this reader.
+			if c.database.engine.Closing.Err() != nil {
+				break
+			}
 			var h layout.Header
 			decoder := binread.Decoder{Data: p.encoded}
 			id := string(decoder.ReadField())

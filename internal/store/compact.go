@@ -5,7 +5,10 @@ import (
 	"context"
 	"errors"
 	"math"
+	"time"
 
+	"github.com/portmere/coppice/internal/backoff"
+	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/kv"
 	"github.com/portmere/coppice/internal/store/layout"
@@ -86,16 +89,27 @@ func (c *compactor) collectBlobs(ctx context.Context) error {
 	if err := d.blobIndex.rebuild(ctx, completedPhase, true); err != nil && !errors.Is(err, ErrDiskFull) {
 		return err
 	}
-	lock := d.engine.store.blobCollection
-	if err := lock.Acquire(ctx, math.MaxInt32); err != nil {
+	unlock, err := d.engine.store.lockBlobCollection(ctx)
+	if err != nil {
 		return err
 	}
-	defer lock.Release(math.MaxInt32)
+	defer unlock()
 	if d.blobIndex.phase.Load() < phaseFiles {
 		return d.collector.sweepFiles(ctx)
 	}
-	_, err := d.collector.collect(policyCompaction)
+	_, err = d.collector.collect(policyCompaction)
 	return err
+}
+
+// lockBlobCollection acquires all of blobCollection. It polls, because every later backup would queue behind a waiter.
+func (s *Store) lockBlobCollection(ctx context.Context) (unlock func(), err error) {
+	delays := backoff.Backoff{Min: time.Millisecond, Max: collectionInterval}
+	for delay := time.Duration(0); !s.blobCollection.TryAcquire(math.MaxInt32); {
+		if delay = delays.Double(delay); !notify.Sleep(ctx, delay) {
+			return nil, context.Cause(ctx)
+		}
+	}
+	return func() { s.blobCollection.Release(math.MaxInt32) }, nil
 }
 
 // visitAttachments visits the attachments of every leaf in the snapshot.

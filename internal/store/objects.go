@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -151,14 +150,12 @@ func (s *Store) collectObjects(ctx context.Context) error {
 
 func (s *Store) deleteRetiredObjects(ctx context.Context) error {
 	peerCoverageTimes := s.listPeerCoverageTimes()
-	// Waiting for the lock would make every later backup wait too.
-	for !s.blobCollection.TryAcquire(math.MaxInt32) {
-		if !notify.Sleep(ctx, collectionInterval) {
-			return context.Cause(ctx)
-		}
+	unlock, err := s.lockBlobCollection(ctx)
+	if err != nil {
+		return err
 	}
 	retired, err := s.bucket.ListRetired(s.options.ObjectRetention, peerCoverageTimes)
-	s.blobCollection.Release(math.MaxInt32)
+	unlock()
 	if err != nil {
 		return err
 	}

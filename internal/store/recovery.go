@@ -15,6 +15,12 @@ func (st *settingsStore) HasLostData() bool {
 	return stored.NeedsRecovery && (stored.DamageScope == nil || len(stored.DamageScope.IDHashes) > 0)
 }
 
+// MayLackAnyDocument is HasLostData, except after a rebuild that has identified the lost documents.
+func (st *settingsStore) MayLackAnyDocument() bool {
+	stored := st.settings.Load()
+	return stored.NeedsRecovery && stored.DamageScope == nil
+}
+
 // MarkIncomplete sets NeedsRecovery for a database that lacks documents, but has lost none.
 func (st *settingsStore) MarkIncomplete() error {
 	return st.updateSettings(func(s *settings) error {

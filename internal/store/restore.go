@@ -72,6 +72,9 @@ func Restore(source io.Reader, options Options) (err error) {
 			return err
 		}
 	}
+	if origin.Loss != "" {
+		s.RecordDamage(DamageEvent{Problem: "the backup was taken after damage, and may lack documents: " + origin.Loss})
+	}
 	return s.finishRestore()
 }
 

@@ -192,9 +192,16 @@ func (g *catalogSnapshot) isStalled() bool {
 	return g.engine != nil && errors.Is(g.engine.Failure.Err(), kv.ErrStalled)
 }
 
-// CheckAvailable fails while the disk is stalled or the engine cannot be opened. It does not wait.
+// CheckAvailable fails while the disk is stalled, and while the engine is being replaced or cannot be opened. It does not wait.
 func (s *Store) CheckAvailable() error {
 	g := s.current.Load()
+	if err := g.checkOpened(); err != nil {
+		return err
+	}
+	return g.engine.Closing.Err()
+}
+
+func (g *catalogSnapshot) checkOpened() error {
 	if g.isStalled() {
 		return kv.ErrStalled
 	}

@@ -117,3 +117,19 @@ func TestFleetAddTellsTheHubsOrRefuses(t *testing.T) {
 		t.Errorf("the output has no manual step for the moved hub:\n%s", output)
 	}
 }
+
+func TestFleetAddLinksEveryDatabaseOfTheOnlyHub(t *testing.T) {
+	t.Parallel()
+	hub, directory := startHub(t), filepath.Join(t.TempDir(), "fleet")
+	runCLI(t, 0, "", "fleet", "init", directory, "--database", database, "--hub", "localhost:1")
+	runOnNode(t, hub, 0, "create", "parts")
+	runOnNode(t, hub, 0, "fleet", "add", directory, "--list", writeTemporaryFile(t, "name,role,address,read,write\nhub-2,hub,localhost:2,,\n"))
+	for name, peerURL := range map[string]string{"hub-1": "https://localhost:2", "hub-2": "https://localhost:1"} {
+		content, err := os.ReadFile(filepath.Join(directory, name, "coppice.toml"))
+		require.NoError(t, err)
+		expectText(t, string(content), "database = 'parts'")
+		if count := strings.Count(string(content), "peers = ['"+peerURL+"']"); count != 2 {
+			t.Errorf("%s has %d links to %s, expected 2:\n%s", name, count, peerURL, content)
+		}
+	}
+}

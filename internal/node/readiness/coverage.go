@@ -63,9 +63,19 @@ func (m *Machine) announceCoverage() *Coverage {
 	return nil
 }
 
+// hasUntriedServer tells that a server of s, other than the one that has delivered, may hold lost writes of this node.
+// A tablet on an empty disk is taken for a new one, whose first catch-up must not cost a session with each upstream.
+func (m *Machine) hasUntriedServer(s *source) bool {
+	mayLackOwnWrites := m.isCopy || m.phase == phaseRecovering && (m.config.Role == RoleDepot || m.hasLostData && !m.isEmpty)
+	return mayLackOwnWrites && m.config.Role != RoleHub && s.serverCount > 1 && !s.hasTriedEveryServer
+}
+
 // isCaughtUp requires every source to have delivered or failed, and then either a complete server
 // or the data of every hub.
 func (m *Machine) isCaughtUp() bool {
+	if m.hasSource(m.hasUntriedServer) {
+		return false
+	}
 	// One hub is enough for a depot, which must not wait for another that is silent.
 	if m.config.Role == RoleDepot && m.hasSource(func(s *source) bool { return s.isHub && s.isComplete && s.contact == contactDelivered }) {
 		return true

@@ -80,7 +80,11 @@ type RoundEnded struct {
 type Disconnected struct{ Source int }
 
 // PullEnded follows each Pull, whatever its outcome.
-type PullEnded struct{ Source int }
+type PullEnded struct {
+	Source int
+	// IsInterrupted tells that a server has accepted its session, which has failed before the delivery.
+	IsInterrupted bool
+}
 
 // DiskRolledBack reports that another database on the same disk is old.
 type DiskRolledBack struct{}

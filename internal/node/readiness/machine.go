@@ -16,6 +16,8 @@ const (
 	retryTimeout = time.Minute
 	// maxResetRetries keeps the delay of a node behind a proxy whose server is down under 2 s.
 	maxResetRetries = 3
+	// maxInterruptedPasses ends the wait for an upstream that accepts every session and fails it, after another has delivered.
+	maxInterruptedPasses = 8
 	// depotTimeout is more than twice the longest delay between a depot's attempts to connect.
 	depotTimeout = 10 * time.Second
 
@@ -47,12 +49,15 @@ type Config struct {
 	ServerCounts []int
 	// IsManual tells that the link connects only on request.
 	IsManual bool
+	// HasDepotToken tells that the node is a depot whose link has the token of one, so that its clients have tokens too.
+	HasDepotToken bool
 
 	// IsNew tells that the database has never stored a document.
 	IsNew bool
 	// IsEmpty tells that it was new when its link first started, and has not caught up since.
 	IsEmpty bool
-	// HasEmptyDisk tells that IsEmpty also holds for the credentials, on a hub with peers. On a gateway it equals IsEmpty.
+	// HasEmptyDisk tells that IsEmpty also holds for the credentials, on a hub with peers. On a gateway it equals IsEmpty,
+	// and so it does if another database shows that the disk was restored.
 	HasEmptyDisk bool
 	// IsEstablished tells that the node had caught up on the credentials before, so that it is not the first hub of a new fleet.
 	IsEstablished bool
@@ -184,11 +189,12 @@ func (m *Machine) complete() {
 	m.isEmpty, m.isCopy, m.hasLostData = false, false, false
 }
 
-// requestPulls polls the sources that have delivered but are not known to be complete. An open
+// requestPulls polls the sources that have delivered but are not known to be complete, or have an untried server. An open
 // session does not tell when its server becomes so.
 func (m *Machine) requestPulls() {
 	for index, s := range m.sources {
-		if (m.phase != phaseServing || m.isEmpty || m.isCopy || !m.hasCaughtUp || m.witnesses.isActive) && s.contact == contactDelivered && !s.isComplete && !s.isPulling && !m.config.IsManual {
+		if (m.phase != phaseServing || m.isEmpty || m.isCopy || !m.hasCaughtUp || m.witnesses.isActive) && s.contact == contactDelivered &&
+			(!s.isComplete || m.hasUntriedServer(s)) && !s.isPulling && !m.config.IsManual {
 			// The first pull has no delay.
 			delays := backoff.Backoff{Min: minPullDelay, Max: minPullDelay + maxPullDelay}
 			if m.witnesses.isActive && m.witnesses.isWindowOpen {
@@ -207,7 +213,7 @@ func (m *Machine) beginRecovery(action Action) {
 	if m.phase != phaseRecovering {
 		m.phase = phaseRecovering
 		for _, s := range m.sources {
-			s.isComplete, s.pullCount = false, 0
+			s.isComplete, s.hasTriedEveryServer, s.pullCount, s.passCount = false, false, 0, 0
 			clear(s.coverages)
 		}
 	}
@@ -229,7 +235,7 @@ func (Started) apply(m *Machine) {
 		m.markDiskOld()
 	}
 	// A hub that lost its disk looks like a new one, so only a peer can tell that a document is absent.
-	if m.phase == phaseChecking && m.config.HasEmptyDisk {
+	if m.config.HasEmptyDisk && (m.phase == phaseChecking || m.config.IsManual && !m.config.WasServing) {
 		m.beginRecovery(StoreRecovery{})
 	}
 	if m.phase == phaseChecking && len(m.sources) > 0 {
@@ -286,7 +292,7 @@ func (e Answered) apply(m *Machine) {
 func (e Delivered) apply(m *Machine) {
 	s := m.sources[e.Source]
 	s.hasAnswered = true
-	s.contact, s.round, s.isFollowing = contactDelivered, round{sawSession: true}, s.isFollowing || e.IsContinuous
+	s.contact, s.round, s.isFollowing = contactDelivered, round{sawSession: true, sawInterruption: s.round.sawInterruption}, s.isFollowing || e.IsContinuous
 	m.isOverridden = m.isOverridden && e.Unapplied != "" && e.Unapplied == s.unapplied
 	s.unapplied = e.Unapplied
 	switch {
@@ -303,6 +309,7 @@ func (e Delivered) apply(m *Machine) {
 func (e Failed) apply(m *Machine) {
 	s := m.sources[e.Source]
 	s.isFollowing, s.failureReason = false, e.Reason
+	s.round.sawInterruption = s.round.sawInterruption || s.contact == contactEstablished || e.Cause == CauseInterrupted
 	switch e.Cause {
 	case CauseReset:
 		s.round.sawReset = true
@@ -325,6 +332,9 @@ func (e RoundEnded) apply(m *Machine) {
 	s := m.sources[e.Source]
 	ended := s.round
 	s.round, s.previousRound = round{}, ended
+	if e.IsPartial {
+		s.recordPass(ended.sawInterruption)
+	}
 	// A denial that was ignored while this source delivered counts now, because its own retry can be minutes away.
 	for _, other := range m.sources {
 		if m.config.HoldsCredentials && ended.denialReason == "" && m.phase == phaseServing {
@@ -369,7 +379,10 @@ func (e Disconnected) apply(m *Machine) {
 	s.markUnreachable()
 }
 
-func (e PullEnded) apply(m *Machine) { m.sources[e.Source].isPulling = false }
+func (e PullEnded) apply(m *Machine) {
+	m.sources[e.Source].isPulling = false
+	m.sources[e.Source].recordPass(e.IsInterrupted)
+}
 
 // No server detects the rollback of a depot's credentials, which are never pushed. A link that has
 // never caught up may lack the grant to do so; Evidence covers it.

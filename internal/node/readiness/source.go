@@ -37,11 +37,22 @@ type source struct {
 	isHub     bool
 	isPulling bool
 	pullCount int
+	// hasTriedEveryServer tells that each server has delivered or was unreachable since the recovery began.
+	hasTriedEveryServer bool
+	passCount           int
+}
+
+// recordPass follows an attempt with each server, of which one has delivered.
+func (s *source) recordPass(isInterrupted bool) {
+	s.passCount++
+	s.hasTriedEveryServer = s.hasTriedEveryServer || !isInterrupted || s.passCount >= maxInterruptedPasses
 }
 
 type round struct {
 	sawSession, sawReset, sawUnready, sawUnavailable bool
-	denialReason                                     string
+	// sawInterruption tells that a server has accepted a session, which has failed before its delivery.
+	sawInterruption bool
+	denialReason    string
 }
 
 func (s *source) markUnreachable() {

@@ -46,6 +46,8 @@ type Verdict struct {
 	RefusesAbsence bool
 	// Credentials is AdmitAll unless Config.HoldsCredentials is set.
 	Credentials Admission
+	// LacksCredentialRecords tells that a listing of users or credentials could omit some. It is false unless Config.HoldsCredentials is set.
+	LacksCredentialRecords bool
 	// AdmitsHubReaders lets a hub read the credentials although Credentials excludes it, because
 	// the two may be waiting for each other. It may be revoked, so it must write nothing.
 	AdmitsHubReaders bool
@@ -53,6 +55,8 @@ type Verdict struct {
 	AwaitsWitness, IsDiskOld bool
 	// AdmitsWitnesses lets depots sync although Documents is ServeNothing.
 	AdmitsWitnesses bool
+	// AwaitsOtherUpstreams tells that one upstream has delivered, and that a Pull is asking the others.
+	AwaitsOtherUpstreams bool
 	// IsUp is false while a client does better to wait or to use another server.
 	IsUp bool
 	// IsFollowing tells that a session has delivered everything and is still open.
@@ -74,6 +78,8 @@ func (m *Machine) Verdict() Verdict {
 		Reason: m.explainRefusal(),
 	}
 	verdict.IsFollowing = m.blockReason == "" && m.hasSource(func(s *source) bool { return s.isFollowing && s.unapplied == "" })
+	verdict.LacksCredentialRecords = m.config.HoldsCredentials && (m.phase != phaseServing || m.awaitsFirstCredentials())
+	verdict.AwaitsOtherUpstreams = m.hasSource(func(s *source) bool { return s.isPulling && m.hasUntriedServer(s) })
 	verdict.RefusesAbsence = m.isCopy || m.isEmpty && verdict.Documents == ServeCurrent
 	if m.config.Role == RoleHub {
 		verdict.Coverage = m.announceCoverage()
@@ -113,9 +119,15 @@ func (m *Machine) chooseAdmission() Admission {
 	return AdmitAll
 }
 
+// awaitsFirstCredentials holds on a depot of a fleet that has no key yet, and so can judge no token.
+func (m *Machine) awaitsFirstCredentials() bool {
+	return m.config.HoldsCredentials && m.config.HasDepotToken && m.isEmpty
+}
+
 func (m *Machine) isUp() bool {
 	if m.phase == phaseServing {
-		return m.blockReason == "" && !m.witnesses.isActive
+		// The sync of a manual link is requested once the node is up.
+		return m.blockReason == "" && !m.witnesses.isActive && (!m.awaitsFirstCredentials() || m.config.IsManual)
 	}
 	isTrying := m.hasContact(contactEstablished) || m.hasContact(contactUnknown) && !m.config.IsManual
 	return m.config.Role == RoleTablet && !isTrying

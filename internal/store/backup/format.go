@@ -30,6 +30,8 @@ const maxFieldBytes = 1 << 31
 
 func buildTimeKey() []byte { return layout.Catalog.AppendPrefix(nil, layout.KindBackupTime) }
 
+func buildLossKey() []byte { return append(buildTimeKey(), "loss"...) }
+
 // openItems returns the items of the backup in source. The caller closes the result.
 func openItems(source io.Reader) (*zstd.Decoder, error) {
 	start := make([]byte, len(magic))

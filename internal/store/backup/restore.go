@@ -30,6 +30,8 @@ type Origin struct {
 	// Time is zero for disk formats 1 to 3.
 	Time   time.Time
 	Format int
+	// Loss is that of Options.
+	Loss string
 }
 
 // A Reader is a backup whose header is valid.
@@ -120,6 +122,10 @@ func (r *restorer) restoreKey(key, value []byte) error {
 	if bytes.Equal(key, buildTimeKey()) {
 		seconds, _ := binary.Varint(value)
 		r.origin.Time = time.Unix(seconds, 0)
+		return nil
+	}
+	if bytes.Equal(key, buildLossKey()) {
+		r.origin.Loss = string(value)
 		return nil
 	}
 	if bytes.Equal(key, layout.Catalog.AppendPrefix(nil, layout.KindVersion)) {

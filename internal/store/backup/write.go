@@ -49,6 +49,10 @@ type Options struct {
 	HoldName string
 	Bucket   *blob.Bucket
 	Logger   *slog.Logger
+	// Loss, unless empty, describes unacknowledged damage that may have removed data from the store. It becomes Origin.Loss.
+	Loss string
+	// CheckCurrent, unless nil, precedes the last item.
+	CheckCurrent func() error
 }
 
 type writer struct {
@@ -79,6 +83,11 @@ func Write(ctx context.Context, destination io.Writer, snapshot Snapshot, option
 			return fmt.Errorf("database %q: %w", d.GetName(), err)
 		}
 	}
+	if w.CheckCurrent != nil {
+		if err := w.CheckCurrent(); err != nil {
+			return err
+		}
+	}
 	if w.HoldName != "" {
 		if err := w.Bucket.PutHold(ctx, w.HoldName, w.heldIDs); err != nil {
 			return err
@@ -92,6 +101,9 @@ func Write(ctx context.Context, destination io.Writer, snapshot Snapshot, option
 
 func (w *writer) writeKeys(snapshot Snapshot) error {
 	item := appendKeyItem(nil, buildTimeKey(), binary.AppendVarint(nil, time.Now().Unix()))
+	if w.Loss != "" {
+		item = appendKeyItem(item, buildLossKey(), []byte(w.Loss))
+	}
 	if _, err := w.items.Write(item); err != nil {
 		return err
 	}
