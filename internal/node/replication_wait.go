@@ -114,14 +114,14 @@ func (n *Node) checkReplication(ctx context.Context, database *store.Database, i
 		return isCovered, nil, nil
 	}
 	for _, member := range l.members {
-		memberIDs := slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return !member.shard.Contains(id) })
-		server, isAcknowledged, err := member.checkAcknowledgement(memberIDs)
+		questions, isAcknowledged, err := member.checkAcknowledgement(slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return !member.shard.Contains(id) }))
 		if err != nil {
 			return false, nil, err
 		}
-		if isCovered = isCovered && isAcknowledged; isCovered && len(memberIDs) > 0 {
+		isCovered = isCovered && isAcknowledged
+		for index := 0; isCovered && index < len(questions); index++ {
 			retry = time.After(busyRetryDelay)
-			if isCovered, err = member.askUpstream(ctx, server, memberIDs); err != nil {
+			if isCovered, err = member.askUpstream(ctx, questions[index].server, questions[index].ids); err != nil {
 				return false, nil, err
 			}
 		}
@@ -133,22 +133,37 @@ func coversStates(replicas *protocol.Replicas, states []store.StateSequence) boo
 	return !slices.ContainsFunc(states, func(state store.StateSequence) bool { return !replicas.Covers(state.ID, state.Sequence) })
 }
 
-// checkAcknowledgement tells whether the latest server of l holds each of ids. It fails if that has refused one.
-func (l *link) checkAcknowledgement(ids []string) (server uploads.Record, isAcknowledged bool, err error) {
+// A replicationQuestion lists the ids of which server has acknowledged the state. A server answers only for its own state of an id.
+type replicationQuestion struct {
+	server uploads.Record
+	ids    []string
+}
+
+// checkAcknowledgement tells whether the latest recipient of each of ids holds it. It fails if that has refused one.
+func (l *link) checkAcknowledgement(ids []string) (questions []replicationQuestion, isAcknowledged bool, err error) {
 	l.mutex.Lock()
-	server = l.stored.Ledger.AddDiscards(l.stored.Deferred).GetNewest()
+	ledger := l.stored.Ledger.AddDiscards(l.stored.Deferred)
 	l.mutex.Unlock()
-	isAcknowledged = !server.IsUnverified || len(ids) == 0
+	isAcknowledged = true
 	for _, id := range ids {
+		server, err := ledger.SelectRecipient(l.getUploadHandle(), id)
+		if err != nil {
+			return nil, false, err
+		}
 		status, err := uploads.Ledger{server}.GetDocumentStatus(l.getUploadHandle(), id)
 		if err != nil && !errors.Is(err, store.ErrNotFound) {
-			return server, false, err
+			return nil, false, err
 		} else if status.State == uploads.StateRefused {
-			return server, false, fmt.Errorf("%w: %q was refused: %s", ErrNotReplicated, id, status.Reason)
+			return nil, false, fmt.Errorf("%w: %q was refused: %s", ErrNotReplicated, id, status.Reason)
 		}
-		isAcknowledged = isAcknowledged && status.State != uploads.StatePending
+		isAcknowledged = isAcknowledged && !server.IsUnverified && status.State != uploads.StatePending
+		if index := slices.IndexFunc(questions, func(q replicationQuestion) bool { return q.server.Epoch == server.Epoch }); index >= 0 {
+			questions[index].ids = append(questions[index].ids, id)
+		} else {
+			questions = append(questions, replicationQuestion{server, []string{id}})
+		}
 	}
-	return server, isAcknowledged, nil
+	return questions, isAcknowledged, nil
 }
 
 // askUpstream reports false after a failed request, and if server has restarted and may have lost what it has acknowledged.

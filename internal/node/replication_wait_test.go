@@ -142,3 +142,32 @@ func TestForwardedStockPushIsNotReplicatedWithoutItsAttachment(t *testing.T) {
 		hub2.requireGenerations("order", 1)
 	})
 }
+
+func TestForeignDepotDoesNotConfirmADownloadThatItWasNotOffered(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		first, second := f.add("first", node.RoleHub, buildPeerLink("second")), f.add("second", node.RoleHub, buildPeerLink("first"))
+		f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("first"), Channels: []string{"other"}})
+		tablet := f.add("tablet", node.RoleTablet, node.Link{Upstreams: buildURLs("second", "depot"), Channels: []string{"crew"}})
+		first.edit("earlier", "other")
+		waitUntilQuiescent()
+
+		// Only the second hub and the tablet get the order. The first hub has been confirmed for everything that the depot holds.
+		third := f.add("third", node.RoleHub, buildPeerLink("first"))
+		waitUntilQuiescent()
+		second.stop()
+		second.start(buildPeerLink("absent"))
+		first.restartFrom(first.disk, buildPeerLink("third"))
+		require.NoError(t, second.OverrideRecovery(databaseName))
+		second.edit("order", "crew")
+		waitUntilQuiescent()
+		tablet.requireGenerations("order", 1)
+		second.stop()
+		waitUntilQuiescent()
+		third.requireGenerations("order")
+		requireNotReplicated(t, tablet.waitUntilReplicated("order", time.Minute), true)
+
+		// The depot still confirms an edit that it has forwarded.
+		tablet.edit("new", "crew")
+		require.NoError(t, tablet.waitUntilReplicated("new", time.Minute))
+	})
+}

@@ -9,6 +9,7 @@ import (
 	"github.com/portmere/coppice/internal/node/uploads"
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/remote"
+	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -59,6 +60,8 @@ func (r *uploadRecorder) recordHello(serverURL string, peer *protocol.Hello, mar
 	l.updateProgress(func() {
 		r.peer, r.epoch = peer, peer.GetCurrentEpochID()
 		l.stored.Ledger = l.stored.Ledger.AddHello(serverURL, peer.Epochs, l.describeServersLocked()).SetHub(r.epoch, peer.Role == string(RoleHub))
+		isForeign, servedChannels := l.describeForeignDepot(peer)
+		l.stored.Ledger = l.stored.Ledger.SetForeign(r.epoch, isForeign, servedChannels)
 		l.withdrawReplacedSessionsLocked(peer)
 		// A delayed Hello of an earlier epoch may have replaced the record, and an idle session repeats no acknowledgement.
 		for _, other := range l.peerSessions[r.epoch] {
@@ -67,6 +70,16 @@ func (r *uploadRecorder) recordHello(serverURL string, peer *protocol.Hello, mar
 			}
 		}
 		markConnected()
+	})
+}
+
+// describeForeignDepot returns the IsForeign and ServedChannels of the uploads.Record of peer.
+func (l *link) describeForeignDepot(peer *protocol.Hello) (isForeign bool, servedChannels []string) {
+	if l.node.options.Role != RoleTablet || peer.Role != string(RoleDepot) || peer.HeldChannels == nil || len(replicate.FindMissingChannels(l.settings.Channels, peer)) == 0 {
+		return false, nil
+	}
+	return true, slices.DeleteFunc(slices.Clone(peer.HeldChannels), func(channel string) bool {
+		return l.settings.Channels != nil && !slices.Contains(l.settings.Channels, channel)
 	})
 }
 

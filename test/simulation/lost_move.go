@@ -75,11 +75,12 @@ func (f *fleet) checkMoveIsRegained(hub *replica, knowsLoss bool, hasMove func()
 		}
 		return processes
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), failoverDuration)
-	defer cancel()
-	for hub.getProcess() == nil && ctx.Err() == nil {
+	// The simulator keeps a stopped machine down for a random time, which is no part of its recovery.
+	for deadline := time.Now().Add(failoverDuration); hub.getProcess() == nil && time.Now().Before(deadline); {
 		time.Sleep(time.Millisecond)
 	}
+	ctx, cancel := context.WithTimeout(context.Background(), failoverDuration)
+	defer cancel()
 	processes := listProcesses()
 	reportUnlessCrashed := func(format string, arguments ...any) {
 		if slices.Equal(processes, listProcesses()) && !slices.ContainsFunc(processes, func(p *process) bool { return p == nil || p.isCrashed.Load() }) {

@@ -1,6 +1,7 @@
 package uploads
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/portmere/coppice/internal/replicate"
@@ -52,6 +53,26 @@ func (l Ledger) GetDocumentStatus(handle *store.Handle, id string) (DocumentStat
 		}
 	}
 	return status, nil
+}
+
+// SelectRecipient returns the newest record of a server to which the document id was offered, or that has sent it.
+func (l Ledger) SelectRecipient(handle *store.Handle, id string) (Record, error) {
+	if newest := l.GetNewest(); !newest.IsForeign {
+		return newest, nil
+	}
+	entry, err := findLatestEntry(handle, id)
+	if errors.Is(err, store.ErrNotFound) {
+		return l.GetNewest(), nil
+	}
+	recipients := slices.DeleteFunc(slices.Clone(l), func(r Record) bool {
+		if !r.IsForeign || err != nil {
+			return false
+		}
+		var offered []store.Entry
+		offered, err = handle.Database().OmitDownloadsOutside([]store.Entry{entry}, r.ServedChannels, l.IsFromServer)
+		return len(offered) == 0
+	})
+	return recipients.GetNewest(), err
 }
 
 // IsFromServer reports whether a server that is not known to have lost data has sent the state of entry.

@@ -23,6 +23,10 @@ type Record struct {
 	URL string `json:"url,omitempty"`
 	// IsHub tells that the server needs no upstream to accept what it holds.
 	IsHub bool `json:"hub,omitzero"`
+	// IsForeign tells that the server is a depot which lacks a channel of this tablet, and holds only ServedChannels of them.
+	// Through then excludes the downloads of the other channels, which the tablet has not offered.
+	IsForeign      bool     `json:"foreign,omitzero"`
+	ServedChannels []string `json:"served_channels,omitempty"`
 	// IsUnverified tells that the server has restarted since its acknowledgement, perhaps on another disk.
 	IsUnverified bool   `json:"unverified,omitzero"`
 	Through      uint64 `json:"through"`
@@ -129,6 +133,11 @@ func (l Ledger) ConfirmHistory(epoch uint64) Ledger {
 // SetHub records whether the server of epoch is a hub.
 func (l Ledger) SetHub(epoch uint64, isHub bool) Ledger {
 	return l.updateRecord(epoch, func(r *Record) { r.IsHub = isHub })
+}
+
+// SetForeign sets the IsForeign and ServedChannels of the server of epoch.
+func (l Ledger) SetForeign(epoch uint64, isForeign bool, servedChannels []string) Ledger {
+	return l.updateRecord(epoch, func(r *Record) { r.IsForeign, r.ServedChannels = isForeign, servedChannels })
 }
 
 // AddCheckpoint takes the position from which a server subscribes.
