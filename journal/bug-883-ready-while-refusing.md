@@ -10,4 +10,4 @@ A tester model found it with `empty_depot_is_up_while_refusing_clients.py` and `
 
 **Cost.** A new depot of a fleet is not up before it has reached an upstream.
 
-**Test.** `TestIncompleteNodeRefusesEveryRoute`, and a scenario in `credentials.txt`.
+**Test.** `TestIncompleteNodeRefusesEveryRoute`, and a scenario in `credentials.txt`. `TestEmptyServerThatReachesNoServerDoesNotRejectValidCredentials` waited for 200 from such a depot, and now requires 503.

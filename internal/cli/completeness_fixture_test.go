@@ -97,7 +97,8 @@ func runCommand(t *testing.T, handler http.Handler, arguments string) (exitCode 
 	root.SetIn(strings.NewReader(`{"history_days":45}`)) // It is a document, a policy and a password.
 	root.SetOut(io.Discard)
 	root.SetErr(&output)
-	if err := root.ExecuteContext(t.Context()); err != nil {
+	// The end of its context would make the command exit the process.
+	if err := root.ExecuteContext(context.WithoutCancel(t.Context())); err != nil {
 		return getExitCode(err), output.String() + err.Error()
 	}
 	return exitSuccess, output.String()

@@ -212,7 +212,10 @@ func TestEmptyServerThatReachesNoServerDoesNotRejectValidCredentials(t *testing.
 				}
 			}
 		} else {
-			require.NoError(t, server.WaitUntilReady(t.Context()))
+			f.waitForLogin(server, client.Options{User: "admin", Password: "wrong-password"}, wrongPasswordStatus) // Its check has ended.
+			if err := server.Client().DoJSON(t.Context(), http.MethodGet, "/_up", nil, nil); remote.GetStatusCode(err) != http.StatusServiceUnavailable {
+				t.Errorf("the empty depot answered %v to GET /_up, expected status 503", err)
+			}
 		}
 		for _, credential := range credentials {
 			err := f.newClient(server, credential).DoJSON(t.Context(), http.MethodGet, "/orders", nil, nil)
