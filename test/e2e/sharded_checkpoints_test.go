@@ -45,10 +45,15 @@ func TestPouchDBPushRestartsWhenItReturnsToARegion(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, 758, "the returning push gets status 201, expected 412")
 	hubs := startShardedHubs(t)
-	readCheckpoint := func(hub *cluster.Node) { apiRequest{method: http.MethodGet, path: "/_local/push"}.send(t, hub, "") }
+	readCheckpoint := func(hub *cluster.Node) (checkpoint object) {
+		_ = hub.Client().DoJSON(t.Context(), http.MethodGet, "/orders/_local/push", nil, &checkpoint) // It is nil after a 404.
+		return checkpoint
+	}
 	writeCheckpoint := func(hub *cluster.Node, sessionID string, sequence int) int {
-		readCheckpoint(hub)
 		body := object{"session_id": sessionID, "history": []any{}, "replicator": "pouchdb", "last_seq": sequence}
+		if revision, found := readCheckpoint(hub)["_rev"]; found {
+			body["_rev"] = revision
+		}
 		status, _ := apiRequest{method: http.MethodPut, path: "/_local/push", body: body}.send(t, hub, "")
 		return status
 	}
