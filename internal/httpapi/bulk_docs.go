@@ -308,6 +308,11 @@ func (b *bulkRequest) write() error {
 		if entry.local != nil || entry.result.Err != nil {
 			continue
 		}
+		if entry.hasDeletedMember {
+			if err := b.writer.handle.ConvertDroppedCreation(&entry.edit); err != nil {
+				return err
+			}
+		}
 		entry.edit.LastLeafError = failedWinners.CheckTombstone(&entry.edit)
 		edits, written = append(edits, entry.edit), append(written, entry)
 	}

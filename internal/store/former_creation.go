@@ -8,6 +8,7 @@ import (
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/routing"
+	"github.com/portmere/coppice/internal/store/layout"
 )
 
 // errForeignDocument reports that a writer without a history creates a document that exists, and that it is not known to have read.
@@ -49,6 +50,24 @@ func (h *Handle) WriteWithoutHistory(edit Edit, refusal error) (revision revtree
 		return revision, err
 	}
 	return revision, results[0].Err
+}
+
+// ConvertDroppedCreation precedes the Write of an edit without a history. On a depot that has dropped the document, it makes edit
+// a replicated root, which travels to the hubs as a pending record. As a write it would be a second creation of the id.
+func (h *Handle) ConvertDroppedCreation(edit *Edit) error {
+	if h.isTrusted() || !h.database.forwardsRecords() || h.database.isTablet() || edit.Path != nil || !edit.Parent.IsZero() || len(edit.AttachmentStubs) > 0 {
+		return nil
+	}
+	return h.database.readHeaders(1, func(int) string { return edit.ID }, func(_ *reader, _ int, pointer *layout.Header) error {
+		if !pointer.IsEvicted() {
+			return nil
+		}
+		// Write reports an invalid edit.
+		if revision, err := computeEditID(revtree.RevisionID{}, edit); err == nil {
+			edit.Path, edit.IsDeletedAtSource = []revtree.RevisionID{revision}, edit.Deleted
+		}
+		return nil
+	})
 }
 
 // applyEditWithFormerAccess is WriteWithoutHistory for a document that is absent or readable.

@@ -109,3 +109,22 @@ func TestOnlyAnUpstreamReturnsARemovedDocument(t *testing.T) {
 		requireEqual(t, "leaves", depot.getLeaves("a"), []revtree.RevisionID{returned})
 	}
 }
+
+func TestEditWithoutAHistoryPassesADepotThatHasDroppedTheDocument(t *testing.T) {
+	for _, isDeleted := range []bool{false, true} {
+		hub, depot := newHub(t), newDepot(t)
+		hub.put("a", "created", "dispatch")
+		hub.put("a", "assigned", "crew")
+		copyDocument(t, hub.Handle, depot.Handle, "a", true)
+		hub.put("a", "moved", "third")
+		sendRemoval(t, hub.Handle, depot, true)
+
+		client, edit := depot.db.WithAccess(crewAccess), newEdit("a", noParent, "offline", "crew")
+		edit.Deleted = isDeleted
+		require.NoError(t, client.ConvertDroppedCreation(&edit))
+		revision, err := writeEdit(client, edit)
+		require.NoError(t, err)
+		requireForwardedEdit(t, depot, hub, revision)
+		hub.requireDeleteConflict("a", isDeleted)
+	}
+}

@@ -173,3 +173,12 @@ func TestAutomaticMergeDoesNotOutlastAConcurrentDeletion(t *testing.T) {
 	info := hub.db.Info()
 	requireEqual(t, "document and conflict counts", []uint64{info.DocumentCount, info.ConflictCount}, []uint64{0, 0})
 }
+
+func TestTombstoneOfAMergeFromAStockPeerIsNoDeletion(t *testing.T) {
+	hub := newHub(t)
+	root := hub.put("a", "1", "crew")
+	merge := revhistory.MarkRevisionID(hub.put("a", "2", "crew"), revhistory.AutomaticMerge, []revtree.RevisionID{root})
+	tombstone := revhistory.BuildTombstone(root, merge)
+	hub.apply(Edit{ID: "a", Path: []revtree.RevisionID{tombstone.ID, root}, Deleted: true, Body: tombstone.Body})
+	hub.requireDeleteConflict("a", false)
+}

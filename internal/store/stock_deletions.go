@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/portmere/coppice/internal/revhistory"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/routing"
 )
@@ -29,6 +30,9 @@ func (h *Handle) inferStockDeletions(t *transaction, c *change, edit *Edit) (del
 	verdicts := map[revtree.RevisionID]bool{}
 	for _, path := range tombstonePaths {
 		c.judgedTombstones = append(c.judgedTombstones, path[0])
+		if t.isMergeTombstone(c, edit, path[0]) {
+			continue
+		}
 		var parent revtree.RevisionID
 		if len(path) > 1 {
 			parent = path[1]
@@ -41,6 +45,16 @@ func (h *Handle) inferStockDeletions(t *transaction, c *change, edit *Edit) (del
 		}
 	}
 	return deletions
+}
+
+// isMergeTombstone reports whether the tombstone id, which is that of edit or a stored leaf, names a merge.
+// Its parent may be an ancestor of a later winner, but nobody has deleted the document.
+func (t *transaction) isMergeTombstone(c *change, edit *Edit, id revtree.RevisionID) bool {
+	if id == edit.Path[0] {
+		return revhistory.IsMergeTombstone(&revtree.Leaf{Deleted: true, Body: edit.Body})
+	}
+	leaf, err := (&Document{ID: c.id, reader: t.reader}).LoadLeaf(c.state.Leaf(id))
+	return err == nil && revhistory.IsMergeTombstone(leaf)
 }
 
 // awaitsOfferedLeaf reports whether a leaf of the offer of edit has yet to arrive. Each search resumes

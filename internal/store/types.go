@@ -104,7 +104,7 @@ type Edit struct {
 	// HasPreviousOffer stands for the OfferedLeaves of the previous edit in an encoded pending record.
 	HasPreviousOffer bool `json:",omitzero"`
 	// IsDeletedAtSource tells that the sender of a replicated tombstone has no live leaf of the document.
-	IsDeletedAtSource bool `json:"-"`
+	IsDeletedAtSource bool
 	// OverridesTombstone tells Resolve whether the author has seen a tombstone. Nil overrides all.
 	OverridesTombstone func(revtree.RevisionID) bool
 	// mergedLosers is set by Resolve.
@@ -301,7 +301,7 @@ type MergeResult struct {
 	HasDroppedUpload bool
 	// HasSupersededLeaf is that of revtree.Result.
 	HasSupersededLeaf bool
-	// HasLiveConflict tells that the change has left several live leaves.
+	// HasLiveConflict tells that the change has left several live leaves, or a delete conflict.
 	HasLiveConflict bool
 	// ConflictChannels has the current channels if a client has changed a document that has several leaves or a former channel, and is otherwise nil.
 	ConflictChannels []string
