@@ -57,3 +57,8 @@ func TestPouchDBGetsADeletionFromBeforeTheMigration(t *testing.T) {
 	t.Parallel()
 	runJavaScriptTests(t, coppice, "migration.test.js", "COUCHDB_URL="+couchDB.url)
 }
+
+func TestGeneratedHistoryHasOneResultOnEveryRoute(t *testing.T) {
+	t.Parallel()
+	runJavaScriptTests(t, coppice, "routes.test.js", "COUCHDB_URL="+couchDB.url)
+}
