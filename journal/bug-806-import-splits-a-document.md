@@ -7,8 +7,8 @@ The routing by assignments ended that for its own exports, each of whose lines h
 
 **Cause.** A batch ended at 2 MiB or 1,000 lines, also inside a document. The channels of an old export were derived from the leaves that had arrived.
 
-**Fix.** The leaves of a document extend its batch up to 64 MiB or 10,000 lines. While an old export's ancestry lists an absent leaf, its register alone decides the channels, so a larger document is routed rightly too.
+**Fix.** The leaves of a document extend its batch up to 64 MiB or 10,000 lines, and the server commits them in one transaction. While an old export's ancestry lists an absent leaf, its register alone decides the channels, so a larger document is routed rightly too.
 
 **Cost.** `import` holds up to 64 MiB of one document twice.
 
-**Test.** `TestImportSendsTheLeavesOfADocumentInOneRequest`, `TestEachPartOfAnOldExportHasTheChannelsOfTheWhole`.
+**Test.** `TestImportSendsTheLeavesOfADocumentInOneRequest`, `TestExportedLeavesOfADocumentShareOneCommit`, `TestEachPartOfAnOldExportHasTheChannelsOfTheWhole`.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/portmere/coppice/internal/revtree"
@@ -30,4 +31,20 @@ func TestEachPartOfAnOldExportHasTheChannelsOfTheWhole(t *testing.T) {
 			return nil
 		}))
 	}
+}
+
+func TestExportedLeavesOfADocumentShareOneCommit(t *testing.T) {
+	source, target := newFixture(t), newFixture(t)
+	var edits []Edit
+	for index := range maxBatchDocuments + 1 {
+		revision, err := revtree.ParseRevisionID(fmt.Sprintf("1-%d", index))
+		require.NoError(t, err)
+		edits = append(edits, Edit{ID: "a", Path: []revtree.RevisionID{revision}, Body: []byte("{}")})
+	}
+	_, err := source.Write(edits)
+	require.NoError(t, err)
+	_, err = target.Write(source.exportEdits("a"))
+	require.NoError(t, err)
+	requireEqual(t, "leaves", len(target.getLeaves("a")), len(edits))
+	requireEqual(t, "sequence", target.db.DurableSequence(), uint64(1))
 }

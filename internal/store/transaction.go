@@ -129,11 +129,18 @@ func (d *Database) update(ids []string, point *durabilityPoint, mutate func(*tra
 func (d *Database) updateInBatches(
 	count int, point *durabilityPoint, describe func(index int) (id string, size int), mutate func(t *transaction, index int) error,
 ) error {
+	return d.updateInGroups(count, point, describe, func(int) bool { return false }, mutate)
+}
+
+// updateInGroups is updateInBatches, except that an item for which continuesGroup is true shares the transaction of its predecessor.
+func (d *Database) updateInGroups(
+	count int, point *durabilityPoint, describe func(index int) (id string, size int), continuesGroup func(index int) bool, mutate func(t *transaction, index int) error,
+) error {
 	ids := make([]string, 0, min(count, maxBatchDocuments))
 	for start := 0; start < count; start += len(ids) {
 		ids = ids[:0]
 		total := 0
-		for start+len(ids) < count && len(ids) < maxBatchDocuments && total < d.engine.store.tuning.maxBatchBytes {
+		for start+len(ids) < count && (len(ids) < maxBatchDocuments && total < d.engine.store.tuning.maxBatchBytes || continuesGroup(start+len(ids))) {
 			id, size := describe(start + len(ids))
 			ids, total = append(ids, id), total+size
 		}

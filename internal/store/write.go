@@ -38,8 +38,11 @@ func (h *Handle) Write(edits []Edit) ([]WriteResult, error) {
 func (h *Handle) applyEdits(edits []Edit, point *durabilityPoint) ([]WriteResult, error) {
 	results, order, failedWinners := make([]WriteResult, len(edits)), orderEdits(edits), FailedWinners{}
 	var judged []offerKey
-	err := h.database.updateInBatches(len(order), point,
+	err := h.database.updateInGroups(len(order), point,
 		func(position int) (string, int) { return edits[order[position]].ID, len(edits[order[position]].Body) },
+		func(position int) bool { // The lines of an exported document become visible together.
+			return position > 0 && edits[order[position]].Routing != nil && edits[order[position]].ID == edits[order[position-1]].ID
+		},
 		func(t *transaction, position int) (loadError error) {
 			edit, result := &edits[order[position]], &results[order[position]]
 			c := t.byID[edit.ID]
