@@ -40,6 +40,24 @@ func (n *Node) listFormerAccess(database *store.Database, current store.Access, 
 	return effective, replacedAt, nil
 }
 
+// HasFormerAccess reports whether a predecessor of current had a grant in the database, and is still in effect here.
+func (n *Node) HasFormerAccess(databaseName string, current store.Access) (bool, error) {
+	authenticator := n.authenticator.Load()
+	if authenticator == nil {
+		return false, nil
+	}
+	logicalName, _ := n.store.ShardLayout().ParseDatabaseName(databaseName)
+	replaced, err := authenticator.ListFormerAccess(logicalName, current)
+	if len(replaced) == 0 || err != nil {
+		return false, err
+	}
+	var endedThrough int64
+	if database, openError := n.store.Database(databaseName); openError == nil { // The request reports an absent database itself.
+		_, err = database.DecodeMetadata(formerAccessPrefix+current.Name, &endedThrough)
+	}
+	return err == nil && slices.ContainsFunc(replaced, func(access auth.FormerAccess) bool { return access.ReplacedAt > endedThrough }), err
+}
+
 // addFormerAccess returns the handle of an incoming session or request.
 func (n *Node) addFormerAccess(handle *store.Handle) *store.Handle {
 	if n.authenticator.Load() == nil && handle.Access().Tier != store.TierDepot {
