@@ -41,7 +41,7 @@ func NewAuthority(name string) (*Authority, error) {
 		IsCA:                  true,
 		MaxPathLenZero:        true,
 		BasicConstraintsValid: true,
-	}, authorityLifetime, nil)
+	}, authorityLifetime, nil, nil)
 	if err != nil {
 		return nil, fmt.Errorf("create certificate authority %q: %w", name, err)
 	}
@@ -61,7 +61,23 @@ func LoadAuthority(pair Pair) (*Authority, error) {
 }
 
 // Issue creates a server certificate for hosts, which are DNS names or IP addresses.
-func (a *Authority) Issue(hosts []string) (Pair, error) {
+func (a *Authority) Issue(hosts []string) (Pair, error) { return a.issue(hosts, nil) }
+
+// Renew returns a new certificate for hosts with the public key of previousPEM, so the server's private key stays valid.
+func (a *Authority) Renew(hosts []string, previousPEM []byte) (certificatePEM []byte, _ error) {
+	block, _ := pem.Decode(previousPEM)
+	if block == nil {
+		return nil, fmt.Errorf("renew certificate for %q: the previous one is not PEM", hosts)
+	}
+	previous, err := x509.ParseCertificate(block.Bytes)
+	if err != nil {
+		return nil, fmt.Errorf("renew certificate for %q: %w", hosts, err)
+	}
+	pair, err := a.issue(hosts, previous.PublicKey)
+	return pair.CertificatePEM, err
+}
+
+func (a *Authority) issue(hosts []string, publicKey any) (Pair, error) {
 	if len(hosts) == 0 {
 		return Pair{}, errors.New("issue certificate: hosts is empty")
 	}
@@ -77,35 +93,37 @@ func (a *Authority) Issue(hosts []string) (Pair, error) {
 			template.DNSNames = append(template.DNSNames, host)
 		}
 	}
-	pair, err := createPair(template, serverLifetime, a)
+	pair, err := createPair(template, serverLifetime, a, publicKey)
 	if err != nil {
 		return Pair{}, fmt.Errorf("issue certificate for %q: %w", hosts, err)
 	}
 	return pair, nil
 }
 
-// createPair signs template for a new P-256 key; a nil issuer self-signs.
-func createPair(template *x509.Certificate, lifetime time.Duration, issuer *Authority) (Pair, error) {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	if err != nil {
-		return Pair{}, err
+// createPair signs template for publicKey or, if that is nil, for a new P-256 key. A nil issuer self-signs.
+func createPair(template *x509.Certificate, lifetime time.Duration, issuer *Authority, publicKey any) (pair Pair, _ error) {
+	var signer any
+	if publicKey == nil {
+		key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+		if err != nil {
+			return Pair{}, err
+		}
+		keyDER, err := x509.MarshalPKCS8PrivateKey(key)
+		if err != nil {
+			return Pair{}, err
+		}
+		signer, publicKey, pair.KeyPEM = key, key.Public(), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER})
 	}
 	template.NotBefore = time.Now().Add(-clockTolerance)
 	template.NotAfter = template.NotBefore.Add(lifetime)
-	parent, signer := template, any(key)
+	parent := template
 	if issuer != nil {
 		parent, signer = issuer.parsed.Leaf, issuer.parsed.PrivateKey
 	}
-	certificateDER, err := x509.CreateCertificate(rand.Reader, template, parent, key.Public(), signer)
+	certificateDER, err := x509.CreateCertificate(rand.Reader, template, parent, publicKey, signer)
 	if err != nil {
 		return Pair{}, err
 	}
-	keyDER, err := x509.MarshalPKCS8PrivateKey(key)
-	if err != nil {
-		return Pair{}, err
-	}
-	return Pair{
-		CertificatePEM: pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateDER}),
-		KeyPEM:         pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}),
-	}, nil
+	pair.CertificatePEM = pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateDER})
+	return pair, nil
 }

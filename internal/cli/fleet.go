@@ -34,12 +34,11 @@ func newFleetCommand(g *globalOptions) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			for _, server := range fleet.Servers {
-				if err := fleet.writeCertificate(server); err != nil {
-					return err
-				}
+			if err := fleet.renewCertificates(); err != nil {
+				return err
 			}
-			return g.printConfirmation(command, arguments[0], "Renewed the certificates in %s. Copy each to its server and restart it.")
+			return g.printConfirmation(command, arguments[0],
+				"Renewed the certificates in %s. Copy each certificate.pem to its server, with the key.pem beside it if there is one, and send SIGHUP.")
 		},
 	})
 	return command
@@ -186,6 +185,9 @@ func newFleetAddCommand(g *globalOptions) *cobra.Command {
 		}
 		nodes, err := loadDeviceList(command, listPath, auth.RoleTablet, fleet.Databases[0])
 		if err != nil {
+			return err
+		}
+		if err := g.removeReplacedServers(command.Context(), fleet, nodes); err != nil {
 			return err
 		}
 		earlierHubs, earlierDatabaseCount := fleet.listHubs(), len(fleet.Databases)

@@ -52,9 +52,15 @@ type fleetServer struct {
 	Role    auth.Role `json:"role"`
 	Address string    `json:"address"`
 	placement
+	// CertificatePEM keeps the public key for renewals after the server's directory has been moved.
+	CertificatePEM string `json:"certificate,omitzero"`
 }
 
 func (s fleetServer) getURL() *url.URL { return &url.URL{Scheme: "https", Host: s.Address} }
+
+func (n listedNode) describeServer() fleetServer {
+	return fleetServer{Name: n.Name, Role: n.Role, Address: n.address, placement: n.placement}
+}
 
 func loadFleetDirectory(path string) (*fleetDirectory, error) {
 	fleet := &fleetDirectory{path: path}
@@ -88,7 +94,7 @@ func (f *fleetDirectory) addNodes(nodes []listedNode) error {
 	for _, node := range nodes {
 		_, err := os.Lstat(filepath.Join(f.path, node.Name))
 		if err == nil || usedNames[strings.ToLower(node.Name)] || f.findServer(node.Name) != nil {
-			return fmt.Errorf("the name %q is already in use in %s", node.Name, f.path)
+			return fmt.Errorf("the name %q is already in use in %s; to replace that node, revoke its credential and remove its directory", node.Name, f.path)
 		}
 		usedNames[strings.ToLower(node.Name)] = true
 		for database, grant := range node.Grants {
@@ -110,9 +116,9 @@ func (f *fleetDirectory) addNodes(nodes []listedNode) error {
 			return fmt.Errorf("%s %q has the address %q, expected HOST:PORT", node.Role, node.Name, node.address)
 		}
 		if slices.ContainsFunc(f.Servers, func(server fleetServer) bool { return server.Address == node.address }) {
-			return fmt.Errorf("%s %q has the address %q of another server", node.Role, node.Name, node.address)
+			return fmt.Errorf("%s %q has the address %q of another server; to replace that server, revoke its credential", node.Role, node.Name, node.address)
 		}
-		f.Servers = append(f.Servers, fleetServer{node.Name, node.Role, node.address, node.placement})
+		f.Servers = append(f.Servers, node.describeServer())
 	}
 	for _, node := range nodes {
 		for _, name := range node.upstreams {
@@ -144,28 +150,21 @@ func (f *fleetDirectory) writeNodes(nodes []listedNode, issued []auth.IssuedCred
 			os.WriteFile(filepath.Join(directory, authorityCertificateFile), f.authority.CertificatePEM, 0o600),
 			os.WriteFile(filepath.Join(directory, nodeTokenFile), []byte(issued[index].Token+"\n"), 0o600))
 		if err == nil && node.Role != auth.RoleTablet {
-			err = f.writeCertificate(*f.findServer(node.Name))
+			err = f.issueCertificate(f.findServer(node.Name))
 		}
 		if err != nil {
 			return err
 		}
 	}
+	return f.writeManifest()
+}
+
+func (f *fleetDirectory) writeManifest() error {
 	manifest, err := json.Marshal(f, jsontext.Multiline(true))
 	if err != nil {
 		return err
 	}
 	return privatefile.Write(filepath.Join(f.path, fleetManifestFile), append(manifest, '\n'))
-}
-
-func (f *fleetDirectory) writeCertificate(server fleetServer) error {
-	// The loopback names let the CLI on the server's machine verify the certificate.
-	pair, err := f.authority.Issue([]string{server.getURL().Hostname(), "localhost", "127.0.0.1", "::1"})
-	if err != nil {
-		return err
-	}
-	return errors.Join(
-		privatefile.Write(filepath.Join(f.path, server.Name, nodeCertificateFile), pair.CertificatePEM),
-		privatefile.Write(filepath.Join(f.path, server.Name, nodeKeyFile), pair.KeyPEM))
 }
 
 func (f *fleetDirectory) buildConfig(node listedNode, index int) config.Config {

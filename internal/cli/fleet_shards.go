@@ -47,7 +47,7 @@ func (f *fleetDirectory) addShardedNodes(nodes []listedNode, directory *pairDire
 			return fmt.Errorf("gateway %q needs a region and its pair's name in the column gateway, and no upstream", node.Name)
 		case node.IsGateway:
 			node.Grants = newGrants(database, nil, []string{auth.AllChannels})
-			pairs[node.GatewayPair] = append(pairs[node.GatewayPair], fleetServer{node.Name, node.Role, node.address, node.placement})
+			pairs[node.GatewayPair] = append(pairs[node.GatewayPair], node.describeServer())
 		case len(node.Grants) > 0 && (len(node.Grants) > 1 || len(read) == 0 || slices.Contains(read, auth.AllChannels)):
 			return fmt.Errorf("%s %q must read named channels of %q, and no other database", node.Role, node.Name, database)
 		}
@@ -141,6 +141,9 @@ func (g *globalOptions) extendShardedFleet(command *cobra.Command, fleet *fleetD
 	fleet.Servers = slices.DeleteFunc(fleet.Servers, func(server fleetServer) bool {
 		return server.Role == auth.RoleHub && !slices.ContainsFunc(status.Hubs, func(hub node.HubStatus) bool { return hub.Name == server.Name })
 	})
+	if err := g.removeReplacedServers(command.Context(), fleet, nodes); err != nil {
+		return err
+	}
 	directory, err := g.fetchPairDirectory(command.Context())
 	if err != nil {
 		return err
