@@ -17,7 +17,7 @@ The map, moves and gateways had tests of single scenarios, but none checked the 
 |---|---|---|
 | 630 | `w=2` gave 201 although the other region then read an older state, in 2 of the first 5 process runs. A joining replica has the same peer as the active one, and its acknowledgement counted. Two disks did hold the write, but not the one that refills a lost disk | Only the map's active replica confirms |
 | 631 | New hubs answered 404 and short lists during a conversion | The map lists the former hubs, and merges the list by intersection. Each removes its name once its two-hub watermark passes its sequence at the start |
-| 632 | An assignment removes the channels from the former pair before the new one has them | Open; see bug-632-assignment-before-backfill.md |
+| 632 | An assignment removes the channels from the former pair before the new one has them | Fixed; see bug-632-assignment-before-backfill.md |
 | 633 | While one hub was converted, the other still opened a peer session to it. Its acknowledgements replaced those of shard 0, and marked them as a single copy | A shard's link takes no peer session |
 | 634 | One shard's delivery cleared the hashes of the documents that another shard lacked. Found by reading; only `Combine` has a test | The links combine their lists |
 

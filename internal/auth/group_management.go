@@ -11,6 +11,7 @@ import (
 
 	"github.com/portmere/coppice/internal/auth/groups"
 	"github.com/portmere/coppice/internal/remote"
+	"github.com/portmere/coppice/internal/store"
 )
 
 const (
@@ -216,6 +217,16 @@ func (a *Authenticator) updateRecords(addUpdates func(*recordBatch) error) error
 		a.options.Logger.Info("changed records", "count", len(batch.updates), "first_record", batch.updates[0].previous.id)
 	}
 	return err
+}
+
+// ResolveAccess returns what the credential called name may do in database now, which is nothing if there is none.
+func (a *Authenticator) ResolveAccess(name, database string) (store.Access, error) {
+	if err := a.replica.refresh(); err != nil {
+		return store.Access{}, err
+	}
+	stored, err := a.readCredential(name)
+	access, _ := a.resolveCredential(name, stored).Access(database)
+	return access, err
 }
 
 // ListGroups returns the groups by name.

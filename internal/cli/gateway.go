@@ -45,6 +45,11 @@ func newGatewayCommand(g *globalOptions) *cobra.Command {
 			} else if err := g.saveAssignments(command.Context(), assignments); err != nil {
 				return err
 			}
+			if len(arguments) > 0 { // A listing changes nothing.
+				if err := g.completeHandovers(command, assignments); err != nil {
+					return err
+				}
+			}
 			pairs := assignments.listStatuses()
 			return g.printResult(command, map[string]any{"pairs": pairs}, func(output io.Writer) {
 				rows := [][]any{{"PAIR", "CREDENTIALS", "GATEWAYS"}}
@@ -108,7 +113,7 @@ func (g *globalOptions) fetchAssignments(ctx context.Context) (*gatewayAssignmen
 		a.groupsByName[name] = group.Groups
 	}
 	for pair, pairGroups := range a.pairs {
-		for _, name := range slices.Concat(pairGroups, directory.groups[pair].Servers) {
+		for _, name := range slices.Concat(pairGroups, directory.groups[pair].Servers, []string{pair + formerMemberSuffix}) {
 			delete(a.groupsByName, name)
 		}
 	}
@@ -139,11 +144,21 @@ func (a *gatewayAssignments) assign(name, pair string) error {
 		return fmt.Errorf("%q is not a depot, a tablet or a group", name)
 	}
 	groups, err := a.assignMember(name, previous, pair, a.pairs)
-	if _, isGroup := a.groups[name]; err == nil && !isGroup {
+	if err == nil {
+		a.setGroups(name, groups)
+	}
+	return err
+}
+
+// setGroups changes the credential or group called name in memory.
+func (a *gatewayAssignments) setGroups(name string, groups []string) {
+	if group, isGroup := a.groups[name]; isGroup {
+		group.Groups = groups
+		a.putGroup(group)
+	} else {
 		a.movedNames[strings.Join(groups, " ")] = append(a.movedNames[strings.Join(groups, " ")], name)
 	}
 	a.groupsByName[name] = groups
-	return err
 }
 
 // countCredentials returns the number of credentials below each group.

@@ -15,8 +15,12 @@ import (
 //	pair-1            has the two gateways as its servers, so that they read every channel of the members below
 //	pair-1.REGION     prefers the gateway of that region, and holds depots and the tablets without a depot
 //	depot-1.clients   is a member of the depot's group, and has the depot and then its gateways as upstreams
+//	pair-1.former-members   has only the servers of pair-1, and holds those who have left it until their new pair has their channels
 
-const clientGroupSuffix = ".clients"
+const (
+	clientGroupSuffix  = ".clients"
+	formerMemberSuffix = ".former-members"
+)
 
 // A pairDirectory edits the groups of a fleet in memory.
 type pairDirectory struct {
@@ -148,18 +152,31 @@ func (d *pairDirectory) addClientGroup(depot fleetServer, parent string) (name s
 	return depot.Name + clientGroupSuffix
 }
 
+// listFormerMemberGroups returns the groups through which the other pairs than pair keep the channels of a member of groups.
+func (d *pairDirectory) listFormerMemberGroups(groups []string, pair string, pairs map[string][]string) (names []string) {
+	for _, other := range slices.Sorted(maps.Keys(pairs)) {
+		name, servers := other+formerMemberSuffix, d.groups[other].Servers
+		if other != pair && len(servers) > 0 && slices.ContainsFunc(groups, func(group string) bool { return group == name || slices.Contains(pairs[other], group) }) {
+			d.putGroup(auth.Group{Name: name, Servers: servers})
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
 // assignMember returns the groups of a credential or group in pair. It moves a depot's clients too, and replaces the
 // gateways among the upstreams of every group that moves.
 func (d *pairDirectory) assignMember(name string, groups []string, pair string, pairs map[string][]string) ([]string, error) {
 	var region string
 	var gatewayURLs []string
+	formerMemberGroups := d.listFormerMemberGroups(groups, pair, pairs)
 	for other, pairGroups := range pairs {
 		gatewayURLs = append(gatewayURLs, d.groups[other].Upstreams...)
 		groups = slices.DeleteFunc(slices.Clone(groups), func(group string) bool {
 			if slices.Contains(pairGroups[1:], group) {
 				region = strings.TrimPrefix(group, other+".")
 			}
-			return slices.Contains(pairGroups, group)
+			return slices.Contains(pairGroups, group) || group == other+formerMemberSuffix
 		})
 	}
 	for other := range pairs {
@@ -171,12 +188,13 @@ func (d *pairDirectory) assignMember(name string, groups []string, pair string, 
 	if err != nil {
 		return nil, err
 	}
-	groups = append(groups, target)
+	assignedGroups := append([]string{target}, formerMemberGroups...)
+	groups = append(groups, assignedGroups...)
 	root, exists := d.groups[name]
 	if exists {
 		root.Groups = groups
 	} else if root, exists = d.groups[name+clientGroupSuffix]; exists {
-		root.Groups = []string{target}
+		root.Groups = assignedGroups
 	} else {
 		return groups, nil
 	}

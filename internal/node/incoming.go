@@ -48,6 +48,8 @@ type incomingSession struct {
 	announcesHistory bool
 	// isFromPeer is set by handleHello for another hub, whose session belongs to this node's link.
 	isFromPeer atomic.Bool
+	// hasReachedFeedEnd tells that the client has once acknowledged the whole feed.
+	hasReachedFeedEnd atomic.Bool
 
 	// The remaining fields are set by handleHello.
 	key                   incomingKey
@@ -258,6 +260,9 @@ func (s *incomingSession) handleAcknowledgement(m *protocol.Acknowledgement) {
 		s.reverse.recordAcknowledgement(m)
 	}
 	s.device.RecordAcknowledgement(m.Through)
+	if m.Settled || m.FeedComplete && m.DeferredCount == 0 {
+		s.hasReachedFeedEnd.Store(true)
+	}
 	s.witness.recordAcknowledgement()
 }
 

@@ -29,6 +29,8 @@ type ReplicaStatus struct {
 	Percent int `json:"percent"`
 	// Problem tells why the replica does not serve, or why its move waits.
 	Problem string `json:"problem,omitempty"`
+	// Gateways is set only by ListReplicas.
+	Gateways []GatewaySession `json:"gateways,omitempty"`
 }
 
 // HubStatus describes a hub of the map.
@@ -43,6 +45,7 @@ type ShardStatus struct {
 	shard.Layout
 	Hubs     []HubStatus     `json:"hubs"`
 	Replicas []ReplicaStatus `json:"replicas"`
+	Gateways []GatewayStatus `json:"gateways,omitempty"`
 	// FormerHubs is that of the map.
 	FormerHubs []string `json:"former_hubs,omitempty"`
 	// IsSettled tells that every hub has answered, that every shard is served in both regions, and that no replica is joining or leaving.
@@ -73,6 +76,7 @@ func (n *Node) ListReplicas() ([]ReplicaStatus, error) {
 		} else if status, err := n.buildSyncStatus(database); err == nil && replica.Problem != "" {
 			replica.Percent = status.Percent
 		}
+		replica.Gateways = n.listGatewaySessions(database)
 		replicas = append(replicas, replica)
 	}
 	return replicas, n.store.CheckAvailable()
@@ -98,6 +102,9 @@ func (n *Node) GetShardStatus(ctx context.Context) (ShardStatus, error) {
 	}
 	group.Wait()
 	status.Replicas = slices.Concat(listings...)
+	if status.Gateways, err = n.takeGatewayStatuses(shardMap.Database, status.Replicas); err != nil {
+		return ShardStatus{}, err
+	}
 	for _, s := range shardMap.ListShards() {
 		for _, slot := range shardMap.Slots[s.Index] {
 			for _, name := range slices.Compact([]string{slot.Hub, slot.GetTarget()}) {

@@ -1,19 +1,18 @@
 package security_test
 
 import (
+	"bufio"
 	"fmt"
 	"net/http"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/internal/cluster"
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/test/clustertest"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -107,16 +106,35 @@ func TestDrainedGatewaysAreReplacedWhileDevicesWork(t *testing.T) {
 }
 
 func TestFormerPairServesATabletUntilItsNewPairHasBackfilled(t *testing.T) {
-	knownbug.ExpectFailure(t, 632, "has left its former pair")
 	f := startShardedFleet(t)
-	f.waitForLeaves(f.tablet2, "order", f.putDocument(f.hubs[0], "order", "", "created", "crew-2"))
-	for _, gateway := range f.gateways[:2] {
+	newPair, formerPair := f.gateways[:2], f.gateways[2:]
+	revision := f.putDocument(f.hubs[0], "order", "", "created", "crew-2")
+	f.waitForLeaves(f.tablet2, "order", revision)
+	for _, gateway := range newPair {
 		require.NoError(t, gateway.Kill())
 	}
-	f.runOn(f.hubs[0], "", "gateway", "assign", f.tablet2.Name, "pair-0")
-	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
-		if _, err := f.gateways[2].Client().GetWinner(t.Context(), databaseName, "order"); remote.GetStatusCode(err) == http.StatusNotFound {
-			t.Fatal("the channel of the tablet has left its former pair, although the new one is down")
-		}
+	// The command is killed once it has announced its wait for the new pair.
+	command := clustertest.NewCommand(t, "gateway", "assign", f.tablet2.Name, "pair-0", "--config", f.hubs[0].ConfigPath())
+	messages, err := command.StderrPipe()
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
+	_, _ = bufio.NewReader(messages).ReadString('\n')
+	_, _ = command.Process.Kill(), command.Wait()
+	// A gateway that has the channel of a later member has also applied the assignment.
+	f.runOn(f.hubs[0], "", "credential", "issue", "tablet-3", "--group", "pair-1", "--database", databaseName, "--read", "crew-3")
+	for _, id := range f.ids {
+		later := f.putDocument(f.hubs[0], id, "", "created", "crew-3")
+		f.expectDocuments(map[string]string{id: later}, formerPair...)
 	}
+	revision = f.putDocument(f.hubs[0], "order", revision, "edited", "crew-2")
+	f.expectDocuments(map[string]string{"order": revision}, formerPair[0], formerPair[1], f.tablet2)
+
+	require.NoError(t, newPair[0].Start(t.Context()))
+	f.waitForLeaves(newPair[0], "order", revision)
+	f.waitForSyncStatus(newPair[0], func(status node.SyncStatus) bool { return status.CaughtUp })
+	f.runOn(f.hubs[0], "", "gateway", "assign", f.tablet2.Name, "pair-0")
+	for _, gateway := range formerPair {
+		f.waitForLeaves(gateway, "order")
+	}
+	f.waitForServer(f.tablet2, newPair[0])
 }
