@@ -281,7 +281,7 @@ func TestDeltasThatDoNotApplyAreSentAgain(t *testing.T) {
 			f.tablet.sync()
 			f.tablet.sync() // The hub has added its dot to each leaf whose parent the tablet does not know.
 			// The two hubs never sync, so each keeps its own issue of the creations.
-			if !maps.EqualFunc(f.hub.listDigests(), f.tablet.listDigests(), func(hub, tablet stateDigests) bool { return hub.tree == tablet.tree }) {
+			if !maps.EqualFunc(f.hub.listDigests(), f.tablet.listDigests(), func(hub, tablet stateDigests) bool { return hub.tree == tablet.tree && hub.channels == tablet.channels }) {
 				t.Fatal("the hub's trees differ from the tablet's")
 			}
 			f.tablet.requireGenerations(formatOrderID(10), 2, 2)

@@ -52,9 +52,14 @@ func TestStoredBodiesArriveIntactAndSmall(t *testing.T) {
 }
 
 func TestFirstSyncIsSmallerOnASlowLink(t *testing.T) {
+	checkFirstSyncBytes(t, 600, 90)
+	checkFirstSyncBytes(t, 2400, 85)
+}
+
+func checkFirstSyncBytes(t *testing.T, documentCount int, maxPercent int64) {
 	bubbletest.Run(t, func(t *testing.T) {
 		f := newFleet(t)
-		hub, edits, channels := f.add("hub", node.RoleHub, node.Link{}), make([]store.Edit, 2400), []string{"crew"}
+		hub, edits, channels := f.add("hub", node.RoleHub, node.Link{}), make([]store.Edit, documentCount), []string{"crew"}
 		for index := range uint64(len(edits)) {
 			edits[index] = store.Edit{ID: workload.FormatDocumentID(1, index), Body: workload.AppendBody(nil, 1, index, 0, channels), Channels: channels}
 		}
@@ -63,8 +68,8 @@ func TestFirstSyncIsSmallerOnASlowLink(t *testing.T) {
 		fastBytes := f.addTablet("fast", "crew", "hub").sync().BytesReceived
 		f.readDelay.Store(int64(4 * time.Millisecond)) // 1 Mbit/s
 		slow := f.addTablet("slow", "crew", "hub")
-		if slowBytes := slow.sync().BytesReceived; slowBytes > fastBytes*85/100 {
-			t.Errorf("%d bytes on the slow link and %d on the fast one, expected at most 85%%", slowBytes, fastBytes)
+		if slowBytes := slow.sync().BytesReceived; slowBytes > fastBytes*maxPercent/100 {
+			t.Errorf("%d bytes on the slow link and %d on the fast one, expected at most %d%%", slowBytes, fastBytes, maxPercent)
 		}
 		slow.requireDocumentCount(uint64(len(edits)))
 	})

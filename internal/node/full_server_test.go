@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -59,19 +60,23 @@ func TestEditForAFullHubDoesNotBlockDownloads(t *testing.T) {
 }
 
 func TestFullTabletDoesNotRepeatAWrongHint(t *testing.T) {
-	runRoamingTest(t, func(f *resumeFixture, second *member) {
-		second.stop()
-		f.editOrders(f.hub, "hub", 0, 1)
-		f.tablet.sync()
-		f.hub.stop()
-		second.start()
-		second.serveWithoutWitness()
-		id := formatOrderID(1) // A creation would return with its assignment, for which the tablet has no space.
-		generation := f.tablet.listLeaves(id)[0].Generation()
-		f.tablet.edit(id, "crew")
-		f.tablet.reportFreeBytes(0)
-		_, err := f.syncFor(time.Hour, nil)
-		require.NoError(t, err)
-		second.requireGenerations(id, generation+1)
-	})
+	for id, isCreation := range map[string]bool{formatOrderID(1): false, "offline": true} {
+		runRoamingTest(t, func(f *resumeFixture, second *member) {
+			second.stop()
+			f.editOrders(f.hub, "hub", 0, 1)
+			f.tablet.sync()
+			f.hub.stop()
+			second.start()
+			second.serveWithoutWitness()
+			f.tablet.edit(id, "crew")
+			generation := f.tablet.listLeaves(id)[0].Generation()
+			f.tablet.reportFreeBytes(0)
+			result, err := f.syncFor(time.Hour, nil)
+			// The pull may bring the assignment of a creation, for which the tablet has no space.
+			if !isCreation || !errors.Is(err, node.ErrIncomplete) || result.Push.DeferredCount != 0 || result.Pull.DeferredCount != 1 {
+				require.NoError(t, err)
+			}
+			second.requireGenerations(id, generation)
+		})
+	}
 }

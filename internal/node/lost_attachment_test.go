@@ -51,6 +51,24 @@ func TestHubFetchesALostAttachmentFromAClient(t *testing.T) {
 	}
 }
 
+func TestHubFetchesALostAttachmentFromADepotThatLacksItsLatestEdit(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		hub := f.add("hub", node.RoleHub, node.Link{})
+		photo := hub.attachPhoto("a")
+		depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub"), Channels: crewChannels})
+		waitUntilQuiescent()
+		depot.SetOnline(false)
+		hub.edit("a", "crew", photo)
+		hub.removeBlobFiles(photo.SHA256)
+		require.ErrorIs(t, hub.fetchPhoto("a", photo), store.ErrCorruption)
+
+		depot.SetOnline(true)
+		waitUntilQuiescent()
+		require.NoError(t, hub.fetchPhoto("a", photo))
+		depot.requireGenerations("a", 2)
+	})
+}
+
 func (m *member) removeBlobFiles(sha [32]byte) {
 	keyspaces, err := m.disk.List("data/blobs")
 	require.NoError(m.fleet.t, err)

@@ -170,3 +170,20 @@ func TestEditThroughAForeignDepotKeepsTheContentOfTheOnlyHub(t *testing.T) {
 		})
 	}
 }
+
+func TestUnreachableHolderCausesNoAlarm(t *testing.T) {
+	runWithTwoHubs(t, func(_ *testing.T, f *fleet, hub, _ *member) {
+		depot := f.addOnDemandDepot(false, "")
+		depot.SetOnline(false)
+		photo := depot.attachPhoto("a")
+		tablet := f.add("tablet", node.RoleTablet, buildOnDemandLink(0, "depot"))
+		tablet.sync()
+		tablet.edit("a", "crew", photo)
+		tablet.setUpstream("hub-1")
+		tablet.sync()
+		waitUntilQuiescent()
+		hub.requireFindingCount(0)
+		hub.requireAttachments("a", "2 photo")
+		hub.requireNoMissingContent()
+	})
+}

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -182,10 +183,15 @@ func TestOwnEditsOutlastARestoreOfTheSingleHub(t *testing.T) {
 		tablet.edit("own", "archive", revtree.Attachment{Name: "photo", ContentType: "image/jpeg", Length: info.Length, SHA256: info.SHA256, MD5: info.MD5})
 		release()
 		hub.edit("pulled", "archive")
+		for index := range 5 {
+			tablet.edit(fmt.Sprint("created-", index), "archive")
+		}
 		tablet.sync()
 		tablet.sync()
 		tablet.requireHidden("own", true)
+		tablet.requireHidden("created-0", true)
 		tablet.requireHidden("pulled", false)
+		// One request tells whether a backup has confirmed the removals.
 		if total := tablet.sync().Pull.Total; total > 1 {
 			t.Errorf("a sync during the retention requested %d documents, expected at most 1", total)
 		}

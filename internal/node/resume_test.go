@@ -127,10 +127,13 @@ func (f *resumeFixture) writeBranches(m *member, count, bodyBytes, pathLength in
 }
 
 // stateDigests has no routing digest while a request is unanswered: a sync does not wait for the assignment of what it has pushed.
-type stateDigests struct{ tree, routing revtree.Digest }
+type stateDigests struct {
+	tree, routing revtree.Digest
+	channels      string
+}
 
 func (d stateDigests) matches(other stateDigests) bool {
-	return d.tree == other.tree && (d.routing == other.routing || d.routing == 0 || other.routing == 0)
+	return d.tree == other.tree && d.channels == other.channels && (d.routing == other.routing || d.routing == 0 || other.routing == 0)
 }
 
 func (m *member) listDigests() map[string]stateDigests {
@@ -139,7 +142,7 @@ func (m *member) listDigests() map[string]stateDigests {
 	digests := make(map[string]stateDigests)
 	for _, entry := range page.Entries {
 		require.NoError(m.fleet.t, m.getHandle().View(entry.ID, func(d *store.Document) error {
-			digest := stateDigests{tree: d.State.TreeDigest()}
+			digest := stateDigests{tree: d.State.TreeDigest(), channels: fmt.Sprintf("%q", d.State.CurrentChannels())}
 			if len(d.State.Routing().Requests) == 0 {
 				digest.routing = d.State.RoutingDigest()
 			}
@@ -356,9 +359,12 @@ func TestProgressFollowsTheWorkAcrossConnections(t *testing.T) {
 					f.t.Fatalf("Percent() = %d after %d%% of the bytes", percent, expected)
 				}
 			}
-			direction := result.Pull
+			direction, opposite, maxOppositeCount := result.Pull, result.Push, 0
 			if source == f.tablet { // Its pull then has the assignments of the pushed documents.
-				direction = result.Push
+				direction, opposite, maxOppositeCount = result.Push, result.Pull, 301
+			}
+			if opposite.Done != opposite.Total || int(opposite.Total) > maxOppositeCount {
+				f.t.Errorf("%d of %d documents of the opposite direction are done, expected all of at most %d", opposite.Done, opposite.Total, maxOppositeCount)
 			}
 			if done, total := direction.Done, direction.Total; done != total || done > 301 || done < 250 {
 				f.t.Errorf("%d of %d documents are done, expected about 301 of 301", done, total)
