@@ -87,8 +87,11 @@ func TestHubsThatAStoppedHubHasRevokedServeWithNewTokens(t *testing.T) {
 		require.NoError(t, f.hubs[0].process.authenticator.Revoke(f.hubs[2].name, false))
 		time.Sleep(quietTime)
 		f.hubs[0].requireReply(t, f.fleetToken, "GET /orders", http.StatusServiceUnavailable, "was revoked")
+		// A hub issues nothing while it checks its credentials after a change of its link.
 		for _, hub := range f.hubs[:2] {
 			hub.link.Token = f.requestToken(f.hubs[0], hub.name, auth.RoleHub, auth.DefaultLifetime).Token
+		}
+		for _, hub := range f.hubs[:2] {
 			require.NoError(t, hub.process.node.SetLink(hub.link))
 		}
 		f.hubs[2].startProcess()
