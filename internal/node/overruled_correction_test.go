@@ -99,3 +99,35 @@ func TestHoldersMoveHoldsBesideAnOverruledCorrection(t *testing.T) {
 		f.requireChannels(t, "crew-3")
 	})
 }
+
+// The pull replaces the depot's first move, so its state no longer shows that the second is a correction.
+func TestDepotUploadsItsCorrectionAfterPullingTheWinningMove(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		channels := []string{"crew-1", "crew-2"}
+		f.grants["depot"] = store.Access{Name: "depot", Tier: store.TierDepot, Read: channels, WriteAll: true}
+		f.grants["tablet"] = store.Access{Name: "tablet", Read: []string{"crew-1"}, Write: channels}
+		hub := f.add("hub", node.RoleHub, node.Link{})
+		depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub"), Channels: channels, Token: "depot"})
+		tablet := f.add("tablet", node.RoleTablet, node.Link{Upstreams: buildURLs("hub"), Channels: []string{"crew-1"}, Token: "tablet"})
+		hub.edit("order", "crew-1")
+		waitUntilQuiescent()
+		depot.SetOnline(false)
+		depot.edit("order", "crew-3")
+		depot.edit("order", "crew-1")
+		tablet.edit("order", "crew-2")
+		waitUntilQuiescent()
+
+		// Without a write grant the depot only pulls.
+		f.setGrant("depot", channels, []string{})
+		depot.reconnect()
+		depot.requireGenerations("order", 3, 2)
+		f.mutex.Lock()
+		f.grants["depot"] = store.Access{Name: "depot", Tier: store.TierDepot, Read: channels, WriteAll: true}
+		f.mutex.Unlock()
+		depot.reconnect()
+
+		equalMoveFixture{hub, depot}.requireChannels(t, "crew-2")
+		hub.requireGenerations("order", 3, 2)
+		depot.requireBacklog(0, 0)
+	})
+}

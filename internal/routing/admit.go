@@ -361,17 +361,17 @@ func (a *admitter) keepOverruledMoves() Reason {
 }
 
 // markCorrections tells for each pushed assignment whether it is a provisional move from channels that the sender does not hold,
-// and follows provisional moves back to one that the sender may make.
+// and follows provisional moves back to one that the sender may make, or to one that a final move has replaced in the pushed state.
 func (a *admitter) markCorrections() []bool {
-	assignments := a.push.State.Assignments
+	assignments, finalNumber := a.push.State.Assignments, a.push.State.getBase().Number
 	isCorrection, isJustified := make([]bool, len(assignments)), map[string]bool{}
 	formatKey := func(number uint64, channels []string) string { return fmt.Sprintf("%d %q", number, channels) }
 	for index, move := range assignments {
 		if move.IsFinal || move.IsMigrated || !a.sender.mayWriteTarget(move, a.merged.History) {
 			continue
 		}
-		isHolder := a.sender.IsHolder(move.Source)
-		if isHolder || isJustified[formatKey(move.Number-1, move.Source)] {
+		isHolder, followsFinalMove := a.sender.IsHolder(move.Source), finalNumber > 0 && move.Number == finalNumber+1
+		if isHolder || followsFinalMove || isJustified[formatKey(move.Number-1, move.Source)] {
 			isCorrection[index], isJustified[formatKey(move.Number, move.Channels)] = !isHolder, true
 		}
 	}
