@@ -173,7 +173,7 @@ func TestRefusalDoesNotCirculate(t *testing.T) {
 	bubbletest.Run(t, func(t *testing.T) {
 		f := newFleet(t)
 		a := []string{"a"}
-		first, second := f.addSubscriber("first", node.RoleDepot, "second", a, []string{}), f.addSubscriber("second", node.RoleDepot, "first", []string{"b"}, nil)
+		first, second := f.addSubscriber("first", node.RoleDepot, "second", a, []string{"b"}), f.addSubscriber("second", node.RoleDepot, "first", []string{"b"}, nil)
 		first.edit("order", "a")
 		waitUntilQuiescent()
 		first.requireBacklog(1, 1)

@@ -1,0 +1,51 @@
+# Review of the fault tests since 5c3bcd0d
+
+A model that wrote none of these changes read those to the fault tests, the simulation, the upgrade and security tests, and the tests of `internal/node` and `internal/store`.
+For each easing it asked whether [the new routing](../docs/dropping.md) or another documented change requires it. "Tried" means that the stricter form was run; the other verdicts come from reading.
+
+## Restored or replaced
+
+| Easing | Verdict |
+|---|---|
+| `requireConverged` ignored all routing while a request was unanswered | Too wide. It now also compares the current channels, as does `TestDeltasThatDoNotApplyAreSentAgain` |
+| `TestOwnEditsOutlastARestoreOfTheSingleHub` allowed one request instead of none | One is needed to learn of a backup, but with one hidden document the check was empty. It now has six |
+| `TestProgressFollowsTheWorkAcrossConnections` checked one direction only | The other must now be complete, and empty or at most the 301 assignments |
+| `TestFullTabletDoesNotRepeatAWrongHint` edited instead of creating | It does both. Tried: 5 of 25 creations defer their assignment, and only that deferral is allowed |
+| `TestFirstSyncIsSmallerOnASlowLink` grew from 600 to 2,400 documents | Not required by routing. Tried: 600 give 87% against a limit of 85%, but 260 KB where 5c3bcd0d took 298 KB. That size is checked again, at 90% |
+| `TestUnreachableHolderCausesNoAlarm` was deleted with its mark | Restored with its former workload, and passes |
+| `TestRestoredHubAcceptsADocumentWithAnUngrantedChannel` was deleted with the attestations | Replaced by `TestEditAfterALostAssignmentIsQuarantinedUntilItsRelease` |
+| `TestRefusalDoesNotCirculate` lost a write grant | Not required. Restored |
+
+## Required
+
+| Easing | Evidence |
+|---|---|
+| Any server's lost disk excuses a quarantine in the simulation | Tried without that in fleets with full access: 10 of 824 seeds fail. A hub believes no tablet's copy of a hub's move. **5c3bcd0d accepted those edits without a release** |
+| A depot with a stale depot as its upstream may accept a revoked token | Tried without: 1 of 620 seeds fails. In 429, an empty depot starts while the only hub, which has just revoked the token, is cut off |
+| `mayLackReadAccess` applies if any node is restricted | A narrower form passed in those 824 seeds, but a restricted tablet's push can cause that answer on an unrestricted depot |
+| Tablets have a small or no fingerprint budget in 25% of the seeds, not 75% | The check now applies in three times as many. Those 824 seeds had the former mix, and no failure from it |
+| `TestRestoredHubsWithExpiredTokensRecover` has tokens of an hour, not a second | Tried: 1 s fails, which is the shortest interval of renewals. 3 s, 10 s and a minute pass, also across a partition of five minutes |
+| The bound of `TestResumedSessionCompressesDeltasInLargeBatches` is a difference, not a ratio | A reset adds 8,337 bytes, and added 8,313 at 5c3bcd0d. The base fell from 28,226 to 9,019 |
+| `TestPendingEditsAfterUpstreamLosesData` syncs twice more | Tried without: 315 edits are pending instead of 305, because assignments arrive after the backup |
+| A full tablet defers 602 documents, not 1; a creation's photo may need three syncs (bug 500) | A creation returns with its assignment |
+| `serveWithoutWitness`, `restoreWithoutDepot`, and waits after a hub's start | A hub needs a witness |
+| A depot forwards instead of storing; two creations do not merge; a losing move is a listed conflict; tests of adopted channels and attestations are gone | The admission rules. The simulation still requires each such revision in a document or a record of every hub |
+| Upgrade tests run no old server beside a new one | Those do not sync. `TestRefusedServerServesItsClientsAndReceivesRevocations` checks the refusal |
+| The bound on small disks allows 52 bytes for each photo | That is the file's overhead |
+
+## Weaknesses that remain
+
+- `releaseLostMoves` in `test/faults` is needed, but wider than the rule. After any server's lost disk it releases a record that is 6 s old, even if a depot is about to deliver its move.
+  That can hide a stall such as [bug 965](bug-965-correction-stalls-after-a-pull.md). Counting from the repair was tried in three runs, which had no such record, so it is untested and was not kept.
+- Bugs 15 and 310 lost their expected-failure tests. 310 now has a test that requires the wrong answer.
+- `make simulate` runs no `-shards` seeds.
+
+## After 036981dd
+
+| Change | Verdict |
+|---|---|
+| The reference of `internal/revhistory/property_test.go` refuses opposite resolutions | As strict: the product must agree in both directions. It repeats the product's rule, which `plan_test.go` states independently. 620 merges remain in the runs without faults |
+| `test/faults/converge.go` | Only the error's text changes |
+| `Makefile`, `test/split-tests` | Every test still runs. Tried on a package of 11 tests with one failure: all ran, and the command failed |
+| The 90 s of `checkMoveIsRegained` begin when the hub starts | Right: they included the simulator's own downtime |
+| An empty depot must answer 503; `addUnlinkedHub`; the formats and releases of the upgrade tests; the requests of the PouchDB tests | Stricter, or a fixture follows the product |
