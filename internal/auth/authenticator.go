@@ -65,6 +65,8 @@ type Options struct {
 	NodeName string // recorded with the signing keys that this node publishes
 	// Directory holds the secrets file. If empty, the secrets last until Close.
 	Directory string
+	// DirectoryID differs after Directory was replaced by a copy.
+	DirectoryID int64
 	// IdentityPath, if not empty, keeps a hub's identity key outside Directory, so that it outlasts a restore.
 	IdentityPath string
 	// IdentitySeed is the identity key of a hub without files.
@@ -197,6 +199,7 @@ func New(options Options) (*Authenticator, error) {
 	if err := a.loadSecrets(); err != nil {
 		return nil, err
 	}
+	a.endCopiedSessions()
 	if options.AdminUser != "" {
 		a.admin = a.newAdminAccount()
 	}

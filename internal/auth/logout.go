@@ -17,6 +17,8 @@ import (
 const (
 	// logoutPrefix, followed by a name, is a metadata key of DatabaseName. Like a cookie, it is local to one server.
 	logoutPrefix = "logout/"
+	// sessionDirectoryKey holds the Options.DirectoryID in which the session secret was last used.
+	sessionDirectoryKey = "session-directory"
 	// maxLogoutCount bounds the ended sessions that are kept for one name. One more also ends every
 	// session of that name that started before the oldest of them.
 	maxLogoutCount = 256
@@ -94,6 +96,28 @@ func (r *sessionRegistry) loadLogouts(database *store.Database) error {
 	})
 	_ = database.PutMetadataLazily(expired...) // On a full disk they stay until the next start.
 	return err
+}
+
+// endCopiedSessions replaces the session secret of a copy, which lacks the later logouts. After a failure, the next start repeats it.
+func (a *Authenticator) endCopiedSessions() {
+	if a.getSecretsPath() == "" {
+		return
+	}
+	database, err := a.options.Store.OpenOrCreateDatabase(DatabaseName)
+	if err != nil {
+		return // New reports it.
+	}
+	var storedID int64
+	isFound, err := database.DecodeMetadata(sessionDirectoryKey, &storedID)
+	if isFound && err == nil && storedID == a.options.DirectoryID {
+		return
+	} else if isFound || err != nil {
+		a.sessionSecret = generateSecret()
+		err = a.saveSecrets(a.signingKeys)
+	}
+	if err == nil {
+		_ = database.PutMetadata(store.EncodeMetadata(sessionDirectoryKey, a.options.DirectoryID))
+	}
 }
 
 // endSession takes effect at once. After an error, it lasts only until the node restarts.

@@ -75,3 +75,14 @@ func TestCookieOfATokenEndsWithItsRevocation(t *testing.T) {
 	require.NoError(t, a.Revoke("tablet-1", false))
 	requireSession(t, a, request, ErrUnauthorized)
 }
+
+func TestCopyOfADirectoryAcceptsNoEarlierCookie(t *testing.T) {
+	a := openAuthenticator(t, Options{Directory: t.TempDir(), DirectoryID: 1})
+	earlier, options := logIn(t, a, "admin", adminPassword), a.options
+	requireSession(t, openAuthenticator(t, options), earlier, nil)
+	options.DirectoryID++
+	later := logIn(t, openAuthenticator(t, options), "admin", adminPassword)
+	restarted := openAuthenticator(t, options)
+	requireSession(t, restarted, earlier, ErrUnauthorized)
+	requireSession(t, restarted, later, nil)
+}

@@ -130,6 +130,9 @@ func (n *Node) loadDirectoryID() (err error) {
 	return err
 }
 
+// DirectoryID changes when the data directory is found to be a copy.
+func (n *Node) DirectoryID() int64 { return n.directoryID }
+
 // refreshCopyMarker replaces the marker if a document has changed since the last time, so that a copy from before
 // that change is noticed although the process is killed.
 func (n *Node) refreshCopyMarker() {

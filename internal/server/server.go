@@ -105,7 +105,7 @@ func Run(ctx context.Context, settings config.Config, version string, logOutput 
 	var authenticator *auth.Authenticator
 	err = n.Store().RetryAfterReopen(func() (err error) {
 		authenticator, err = auth.New(auth.Options{
-			Store: n.Store(), Role: auth.Role(n.Role()), NodeName: n.Name(), Directory: settings.Data,
+			Store: n.Store(), Role: auth.Role(n.Role()), NodeName: n.Name(), Directory: settings.Data, DirectoryID: n.DirectoryID(),
 			AdminUser: settings.Admin.User, AdminPassword: password, TrustProxy: settings.TLS.ProxyTerminated,
 			IdentityPath: settings.GetIdentityPath(), OwnToken: n.GetOwnToken(),
 			ForwardRenewal: n.ForwardRenewal, ForwardPasswordCheck: n.ForwardPasswordCheck, Logger: logger,
