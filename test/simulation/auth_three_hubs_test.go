@@ -11,6 +11,8 @@ import (
 
 // revokeWhileUnlinked runs revoke while no session can carry its records.
 func (f *authFleet) revokeWhileUnlinked(revoke func()) {
+	// The credentials may agree before the link of the documents has caught up. A rejection would then start its recovery.
+	time.Sleep(quietTime)
 	for _, isOnline := range []bool{false, true} {
 		for _, hub := range f.hubs {
 			hub.process.node.SetOnline(isOnline)
