@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -43,6 +44,8 @@ type gate struct {
 	verdict atomic.Pointer[readiness.Verdict]
 	// followedUntil is when the verdict last had IsFollowing.
 	followedUntil atomic.Pointer[time.Time]
+	// uploadedHubs has the name of each hub that has uploaded everything while the database was incomplete.
+	uploadedHubs sync.Map
 }
 
 // startGate completes config from the disk, and replaces the gate of database.
@@ -65,7 +68,7 @@ func (n *Node) startGate(lifetime context.Context, database *store.Database, l *
 	}
 	// Unlike a new depot, a new gateway has no use without its upstreams, and would deny the documents of an unreachable shard.
 	// So would a new replica of a shard.
-	if _, isReplica := n.findOwnShard(database.Name()); config.IsEmpty && l != nil && (l.isShardLink() || isReplica) {
+	if _, config.IsShardReplica = n.findOwnShard(database.Name()); config.IsEmpty && l != nil && (l.isShardLink() || config.IsShardReplica) {
 		config.HasEmptyDisk = true
 	}
 	// Without a source, nothing could ever confirm a copy.
@@ -265,6 +268,8 @@ func (g *gate) startAction(action readiness.Action) {
 		}
 	case readiness.Pull:
 		g.pullDelays[action.Source] <- action.Delay // The machine requests one at a time.
+	case readiness.AwaitOtherReplicas:
+		g.node.supervisor.Go(g.awaitOtherReplicas)
 	case readiness.AwaitDepots:
 		g.node.CheckDepotReports()
 	case readiness.EndClientSessions:

@@ -164,7 +164,7 @@ func (s *incomingSession) handleHello(peer *protocol.Hello) error {
 		return &replicate.RefusalError{Code: protocol.CloseNotReady, Reason: err.Error()}
 	}
 	// Pushed credentials, like pulled ones, bring a signing key before the revocations of its tokens.
-	if s.link != nil && (peer.Peer || trusted && peer.Sends && database.Name() == authDatabase) {
+	if s.link != nil && (peer.Peer || trusted && peer.Sends && database.Name() == authDatabase || s.isFromLeavingReplica(peer.Name)) {
 		peer.RolledBack = false
 		if err := s.link.gate.applyEvent(s.link.collectEvidence(peer)); err != nil {
 			return err
@@ -275,6 +275,7 @@ func (s *incomingSession) handleProgress(progress replicate.Progress) {
 		s.device.RecordProgress(progress)
 	}
 	s.witness.recordProgress(&progress.Pull)
+	s.recordHubUpload(&progress.Pull)
 	if !s.hasUploaded && progress.Pull.Settled && progress.Pull.DeferredCount == 0 && s.peer.Sends && s.peer.ReplicaID != 0 {
 		s.hasUploaded = true
 		s.node.endFormerAccess(s.handle)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,8 @@ import (
 const handoverTimeout = 5 * time.Second
 
 var transferBackoff = backoff.Backoff{Min: restartDelay, Max: maxServerBackoff}
+
+var errTargetRecovering = errors.New("its replica is recovering")
 
 // A transferPlan names the hubs to which a replica must push all that it holds. The zero value is no transfer.
 type transferPlan struct {
@@ -180,15 +183,17 @@ func (n *Node) pushReplica(ctx context.Context, database *store.Database, target
 	if _, err := database.DecodeMetadata(statusKey, &stored); err != nil {
 		return err
 	}
+	// A recovering target may await a leaving replica, but its acknowledgements permit no deletion.
+	isRecovering := false
 	client := n.newClient(database, func(replicate.Server) (replicate.ClientOptions, error) {
 		options := replicate.ClientOptions{Options: n.buildSessionOptions(database.WithAccess(store.FullAccess)), Push: true, Linked: true}
-		options.ReplicaID = stored.ReplicaID
+		options.ReplicaID = cmp.Or(stored.ReplicaID, database.CurrentEpoch().ID) // A recovering hub refuses a client without one.
 		options.OnProgress = func(progress replicate.Progress) { t.percent.Store(int32(progress.Percent())) }
 		options.OnHello = func(peer *protocol.Hello) error {
 			if peer.Name != target.Name || !isFullReplica(Role(peer.Role), peer.HeldChannels) {
 				return fmt.Errorf("the server is the %s %q", peer.Role, peer.Name)
-			} else if peer.Coverage != nil {
-				return errors.New("its replica is recovering")
+			} else if isRecovering = peer.Coverage != nil; isRecovering && !t.isDeletion {
+				return errTargetRecovering
 			}
 			return auth.CheckNotRevoked(credentials.database, peer.Name)
 		}
@@ -198,6 +203,9 @@ func (n *Node) pushReplica(ctx context.Context, database *store.Database, target
 		return n.connect(ctx, target.URL, database.Name(), credentials.getToken())
 	}}}
 	result, err := client.RunOnce(ctx)
+	if err == nil && isRecovering {
+		err = errTargetRecovering
+	}
 	// A sealed database has no later change that could excuse an unsettled session.
 	if err == nil && database.IsSealed() && (!result.Push.Settled || result.Push.DeferredCount > 0) {
 		err = fmt.Errorf("%w: %d documents are deferred", ErrIncomplete, result.Push.DeferredCount)

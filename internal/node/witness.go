@@ -185,7 +185,7 @@ type witnessSession struct {
 
 // startWitnessSession follows the admission of s. It returns nil unless the hub awaits such a client.
 func (s *incomingSession) startWitnessSession() *witnessSession {
-	if !s.isFromServerLink(s.peer) {
+	if !s.isFromServerLink(s.peer) || s.isFromLeavingReplica(s.peerName) { // That one has not seen the latest state.
 		return nil
 	}
 	n, database := s.node, s.handle.Database()

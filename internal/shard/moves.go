@@ -45,6 +45,11 @@ func (m *Map) GetReplicaState(s Shard, hubName string) ReplicaState {
 	return ReplicaLeaving
 }
 
+// HasMoved reports whether a move of s has ever started. Until then only its two active hubs have held it.
+func (m *Map) HasMoved(s Shard) bool {
+	return slices.ContainsFunc(m.ListRegions(), func(region string) bool { return m.Slots[s.Index][region].Version > 0 })
+}
+
 // IsRemoved reports whether the hub called hubName has the state HubRemoved.
 func (m *Map) IsRemoved(hubName string) bool {
 	hub, _ := m.FindHub(hubName)

@@ -47,6 +47,8 @@ type Config struct {
 	HoldsCredentials bool
 	// ServerCounts has the number of servers of each source: the list of upstreams, and each peer.
 	ServerCounts []int
+	// IsShardReplica marks a hub's replica of a shard.
+	IsShardReplica bool
 	// IsManual tells that the link connects only on request.
 	IsManual bool
 	// HasDepotToken tells that the node is a depot whose link has the token of one, so that its clients have tokens too.
@@ -107,6 +109,7 @@ type Machine struct {
 	isOverridden   bool
 	expiredTimers  map[Timer]bool
 	witnesses      witnessWait
+	otherReplicas  otherReplicaWait
 
 	// actions collects the result of the running Step.
 	actions []Action
@@ -157,6 +160,8 @@ func (m *Machine) advancePhase() {
 		if m.phase == phaseChecking && !m.continuesCheck() {
 			m.phase = phaseServing
 		}
+	case m.needsOtherReplicas():
+		m.awaitOtherReplicas()
 	case m.needsDepots() && (m.phase != phaseServing || m.isEmpty):
 		if m.phase != phaseAwaitingDepots {
 			m.phase, m.hasDepotReport = phaseAwaitingDepots, false

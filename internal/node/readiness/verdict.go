@@ -167,6 +167,9 @@ func (m *Machine) explainWait() string {
 		causes = append(causes, "no hub that answers is complete, so every hub must answer, including the peers of "+
 			cmp.Or(strings.Join(awaited, ", "), m.config.Name))
 	}
+	if m.otherReplicas.hasStarted && m.needsOtherReplicas() {
+		causes = append(causes, "a hub that the shard has left may still hold a replica, which it must upload")
+	}
 	if len(causes) == 0 {
 		return ""
 	}
