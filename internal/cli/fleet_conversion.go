@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -9,12 +10,15 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/cobra"
 
 	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/internal/config"
+	"github.com/portmere/coppice/internal/store"
 )
 
 const (
@@ -44,13 +48,10 @@ func newFleetShardCommand(g *globalOptions) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		var status struct {
-			ObjectStorage any `json:"object_storage"`
-		}
-		if err := g.callServer(command.Context(), http.MethodGet, "/_status", nil, &status); err != nil {
+		if err := g.checkConvertible(command.Context(), fleet.Databases[0]); err != nil {
 			return err
-		} else if status.ObjectStorage != nil {
-			return newExitError(exitUsage, "%w", errConversionWithBucket)
+		} else if err := g.callServer(command.Context(), http.MethodGet, client.JoinPath(fleet.Databases[0], "_revs_limit"), nil, &fleet.formerRevsLimit); err != nil {
+			return err
 		}
 		hubs := parseHubAddresses(hubAddresses, len(fleet.listHubs())+1)
 		directory, err := g.fetchPairDirectory(command.Context())
@@ -88,6 +89,23 @@ func newFleetShardCommand(g *globalOptions) *cobra.Command {
 	_ = command.MarkFlagRequired("hub")
 	_ = command.MarkFlagRequired("shards")
 	return addClientFlags(command)
+}
+
+// checkConvertible refuses a running hub that holds what a gateway would not pass to the shards of database.
+func (g *globalOptions) checkConvertible(ctx context.Context, database string) error {
+	var status struct {
+		ObjectStorage any `json:"object_storage"`
+	}
+	var names []string
+	if err := cmp.Or(g.callServer(ctx, http.MethodGet, "/_status", nil, &status), g.callServer(ctx, http.MethodGet, "/_all_dbs", nil, &names)); err != nil {
+		return err
+	} else if status.ObjectStorage != nil {
+		return newExitError(exitUsage, "%w", errConversionWithBucket)
+	}
+	if others := slices.DeleteFunc(names, func(name string) bool { return name == database || store.IsSystemDatabase(name) }); len(others) > 0 {
+		return newExitError(exitUsage, "the hub has the databases %q besides %q, which would stay on a gateway without a backup; move them to another fleet, or delete them", others, database)
+	}
+	return nil
 }
 
 // planConversion changes the manifest in memory, and returns the configuration of each former hub by its name.

@@ -43,6 +43,8 @@ type fleetDirectory struct {
 	authority *certificate.Authority
 	// formerHubs is set while a fleet is converted. The new hubs copy the credentials from those.
 	formerHubs []fleetServer
+	// formerRevsLimit is that of the hub which converts the fleet, or 0. The new hubs need it before they merge its documents.
+	formerRevsLimit int
 	// hubDatabases, unless nil, extends Databases by those that only the running hubs name.
 	hubDatabases []string
 }

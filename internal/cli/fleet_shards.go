@@ -13,6 +13,7 @@ import (
 	"github.com/portmere/coppice/internal/config"
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/shard"
+	"github.com/portmere/coppice/internal/store"
 )
 
 // shardColumns extends deviceListColumns for `fleet init --shards`.
@@ -119,6 +120,9 @@ func (f *fleetDirectory) applyShardMap(settings *config.Config, node listedNode)
 	link := &settings.Links[index]
 	link.Upstreams, link.Peers, link.FollowGroups = nil, nil, false
 	if !node.IsGateway {
+		if f.formerRevsLimit != store.DefaultRevsLimit {
+			link.RevsLimit = f.formerRevsLimit
+		}
 		for _, hub := range f.formerHubs {
 			link.Peers, settings.Shards.FormerHubs = append(link.Peers, hub.getURL().String()), append(settings.Shards.FormerHubs, hub.Name)
 		}

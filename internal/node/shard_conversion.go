@@ -11,6 +11,7 @@ import (
 	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/remote"
+	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/shard"
 	"github.com/portmere/coppice/internal/store"
@@ -34,6 +35,7 @@ func (n *Node) CheckConverted() error {
 func (f *shardFollower) runConversion() {
 	n := f.node
 	var sequence *uint64
+	var historyPosition uint64
 	// excludedIDs has the documents that every report since sequence has excluded. A busy gateway always excludes some.
 	var excludedIDs []string
 	isCovered := false
@@ -42,10 +44,10 @@ func (f *shardFollower) runConversion() {
 		if err != nil {
 			continue // The store is reopening.
 		} else if sequence == nil {
-			sequence = new(database.DurableSequence())
+			sequence, historyPosition = new(database.DurableSequence()), database.GetLastHistoryPosition()
 		}
 		replicas := n.readReplicas(database, func(l *link) protocol.Replicas { return l.combined.Load().Replicas })
-		if replicas.Sequence >= *sequence && !replicas.IsSingleCopy {
+		if replicas.Sequence >= *sequence && !replicas.IsSingleCopy && f.hasUploadedHistory(database, historyPosition) {
 			if !isCovered {
 				isCovered, excludedIDs = true, slices.Clone(replicas.Excluded)
 			}
@@ -56,6 +58,14 @@ func (f *shardFollower) runConversion() {
 			f.reportConversion()
 		}
 	}
+}
+
+// hasUploadedHistory reports whether a replica of each shard has the history up to position. It follows the documents in each session.
+func (f *shardFollower) hasUploadedHistory(database *store.Database, position uint64) bool {
+	return !database.KeepsHistory() || !slices.ContainsFunc(f.node.GetShardMap().ListShards(), func(s shard.Shard) bool {
+		isUploaded, _ := replicate.HasUploadedHistory(database.WithAccess(store.FullAccess).WithShard(s), position) // The next poll repeats a failed read.
+		return !isUploaded
+	})
 }
 
 // omitIncompleteDocuments removes from ids those that both regions hold, and for which this gateway lacks an attachment too.

@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"github.com/portmere/coppice/internal/notify"
@@ -51,6 +52,17 @@ func (h *historySender) getUploadedKey() string {
 		key += "/" + h.peer.Name
 	}
 	return key
+}
+
+// HasUploadedHistory reports whether a hub has answered each record of the shard of handle up to position.
+func HasUploadedHistory(handle *store.Handle, position uint64) (bool, error) {
+	var uploaded uint64
+	if _, err := handle.Database().DecodeMetadata(uploadedHistoryPrefix+handle.Shard().String(), &uploaded); err != nil || uploaded >= position {
+		return err == nil, err
+	}
+	// No message follows the last record that belongs to the shard. The origin 0 would omit the records of this node.
+	page, err := handle.ReadHistoryPage(store.HistoryRequest{After: uploaded, PeerOrigin: math.MaxUint64, MaxBytes: 1})
+	return err == nil && len(page.Items) == 0 && (page.IsComplete || page.Through >= position), err
 }
 
 // start follows the handshake. A hub starts with its peer's first HistoryPosition instead.

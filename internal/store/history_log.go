@@ -93,6 +93,9 @@ func (l *historyLog) signalChange() {
 	}
 }
 
+// GetLastHistoryPosition returns the position of the latest record.
+func (d *Database) GetLastHistoryPosition() uint64 { return d.historyLog.lastPosition.Load() }
+
 // WatchHistory returns a channel that is closed by the next commit with a record for ReadHistoryPage, or by SetPolicy.
 func (d *Database) WatchHistory() <-chan struct{} {
 	for {

@@ -24,7 +24,7 @@ func TestRestoredFleetAwaitsTheReplicaThatAShardHasLeft(t *testing.T) {
 			hub.replaceDisk([][]byte{hub.backup, nil}[index%2])
 		}
 		f.startServers()
-		for deadline := time.Now().Add(5*time.Minute); ; time.Sleep(10 * time.Millisecond) {
+		for deadline := time.Now().Add(5 * time.Minute); ; time.Sleep(10 * time.Millisecond) {
 			servingCount := 0
 			for _, hub := range f.hubs[1:3] {
 				if status, reply := hub.sendRequest("", http.MethodGet, path, ""); status == http.StatusOK {
