@@ -21,13 +21,14 @@ import (
 // or a copy issues parts of the original's epochs.
 //
 // A translation that ends with "~<sequence>" is pending, and only the issuer reads it; see Codec.Translate.
+// A part that ends with "R<sequence>" has a rewind; see Codec.RequireRewinds.
 
 const maxForeignParts = 63
 
 // ErrMalformed reports text that no server has issued.
 var ErrMalformed = errors.New("malformed sequence token")
 
-var suffixPattern = regexp.MustCompile(`^([0-9a-z]{1,13})-(\d{1,20})(?:-([0-9a-z]{1,7})|~(\d{1,20}))?$`)
+var suffixPattern = regexp.MustCompile(`^([0-9a-z]{1,13})-(\d{1,20})(?:-([0-9a-z]{1,7})|~(\d{1,20}))?(?:R(\d{1,20}))?$`)
 
 // A part has an unmasked EpochID.
 type part struct {
@@ -37,6 +38,7 @@ type part struct {
 	awaitedSequence uint64
 	// isTranslation is set in a part that Translate has added.
 	isTranslation bool
+	rewind        rewind
 }
 
 // A Codec parses the token of one request, and issues those of its response.
@@ -44,6 +46,8 @@ type Codec struct {
 	// GrantMask identifies the reader's grants.
 	GrantMask        uint64
 	foreign, pending []part
+	// own is the part from which Parse has resumed.
+	own part
 }
 
 func formatIssuer(epoch protocol.Epoch) string {
@@ -51,8 +55,8 @@ func formatIssuer(epoch protocol.Epoch) string {
 }
 
 // Parse returns the sequence after which a feed with epochs and durableSequence resumes. It also accepts a bare integer.
-func (c *Codec) Parse(token string, epochs []protocol.Epoch, durableSequence uint64) (position uint64, _ error) {
-	current, isOwnToken := epochs[len(epochs)-1], false
+func (c *Codec) Parse(token string, epochs []protocol.Epoch, durableSequence uint64) (uint64, error) {
+	current, isOwnToken, ownRank := epochs[len(epochs)-1], false, math.MinInt
 	for index, text := range strings.Split(token, ".") {
 		sequenceText, suffix, hasSuffix := strings.Cut(text, "-")
 		sequence, err := strconv.ParseUint(sequenceText, 10, 64)
@@ -73,14 +77,25 @@ func (c *Codec) Parse(token string, epochs []protocol.Epoch, durableSequence uin
 		}
 		isInHistory := max(sequence, p.HighWatermark) <= durableSequence && protocol.ContainsSequence(epochs, p.EpochID, p.HighWatermark)
 		if isInHistory {
-			position, isOwnToken = max(position, sequence), isOwnToken || index == 0
+			isOwnToken = isOwnToken || index == 0
+			if rank := p.rankIssuer(epochs); rank > ownRank || rank == ownRank && sequence > c.own.Sequence {
+				c.own, ownRank = p, rank
+			}
 		}
 		// A collision of issuers can repeat changes, but skips none.
 		if isForeign := p.issuer == "" && !isInHistory || p.issuer != "" && p.issuer != formatIssuer(current); isForeign && len(c.foreign) < maxForeignParts {
 			c.foreign = append(c.foreign, p)
 		}
 	}
-	return position, nil
+	return c.own.Sequence, nil
+}
+
+// rankIssuer returns the index in epochs of the issuer of p, or -1. The latest issuer decides, because a rewind lowers the sequence.
+func (p part) rankIssuer(epochs []protocol.Epoch) int {
+	if p.issuer == "" {
+		return len(epochs) - 1
+	}
+	return slices.IndexFunc(epochs, func(epoch protocol.Epoch) bool { return p.issuer == formatIssuer(epoch) })
 }
 
 func (c *Codec) parsePart(sequence uint64, suffix string) (p part, isValid bool) {
@@ -91,18 +106,23 @@ func (c *Codec) parsePart(sequence uint64, suffix string) (p part, isValid bool)
 	maskedID, epochError := strconv.ParseUint(match[1], 36, 64)
 	highWatermark, highWatermarkError := strconv.ParseUint(match[2], 10, 64)
 	awaitedSequence, awaitedError := strconv.ParseUint("0"+match[4], 10, 64)
+	rewindSequence, rewindError := strconv.ParseUint("0"+match[5], 10, 64)
 	p = part{Position: Position{sequence, maskedID ^ c.GrantMask, highWatermark}, issuer: match[3], awaitedSequence: awaitedSequence}
-	return p, errors.Join(epochError, highWatermarkError, awaitedError) == nil
+	p.rewind = rewind{rewindSequence, match[5] != ""}
+	return p, errors.Join(epochError, highWatermarkError, awaitedError, rewindError) == nil
 }
 
 // Translate adds translations, which were listed before a scan that has reached the end of the feed at highWatermark.
 //
-// A filter may have hidden a peer's state because of a later change that only this server holds, and may yet lose. So if isFiltered is set,
+// A filter or a winning revision may have hidden a peer's state because of a change that only this server holds, and may yet lose. So if isFiltered is set,
 // a translation stays pending until that peer has acknowledged the scan, and then holds only while the peer has what it acknowledged.
 // The oldest pending one is kept, because on a busy server the newest is never acknowledged.
 func (c *Codec) Translate(translations []Translation, highWatermark uint64, isFiltered bool) {
 	previous := c.pending
 	c.pending = nil
+	if c.own.rewind.isRequired {
+		return // The reader may have older states than the scan has passed.
+	}
 	for _, translation := range translations {
 		candidates := []part{{Position: translation.Position, awaitedSequence: highWatermark}}
 		if index := slices.IndexFunc(previous, translation.isOfPeer); index >= 0 {
@@ -139,7 +159,7 @@ func (c *Codec) advancePeer(peer *Translation, position Position) {
 
 // FormatSuffix returns what follows the sequence in the tokens of a feed with epochs and highWatermark.
 func (c *Codec) FormatSuffix(epochs []protocol.Epoch, highWatermark uint64) string {
-	own := part{Position: NewPosition(epochs, 0, highWatermark)}
+	own := part{Position: NewPosition(epochs, 0, highWatermark), rewind: c.own.rewind}
 	if slices.ContainsFunc(c.foreign, func(p part) bool { return !p.isTranslation }) {
 		own.issuer = formatIssuer(epochs[len(epochs)-1])
 	}
@@ -157,6 +177,9 @@ func (c *Codec) appendSuffix(text []byte, p part) []byte {
 		text = append(append(text, '-'), p.issuer...)
 	} else if p.awaitedSequence > 0 {
 		text = strconv.AppendUint(append(text, '~'), p.awaitedSequence, 10)
+	}
+	if p.rewind.isRequired {
+		text = strconv.AppendUint(append(text, 'R'), p.rewind.sequence, 10)
 	}
 	return text
 }

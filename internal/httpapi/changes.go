@@ -2,10 +2,12 @@ package httpapi
 
 import (
 	"context"
+	"math"
 	"net/http"
 	"strconv"
 	"time"
 
+	"github.com/portmere/coppice/internal/feedposition"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -23,6 +25,8 @@ type changesFeed struct {
 	suffix        string // of the tokens for high watermark
 	complete      bool   // position was the end of the feed
 	rowCount      int
+	// translations were listed before the latest page was read.
+	translations []feedposition.Translation
 	// heartbeatTime is when the client last heard that the feed is alive.
 	heartbeatTime time.Time
 }
@@ -46,6 +50,8 @@ func (h *changesHandler) getChanges() error {
 	}
 	if options.descending {
 		feed.position = 0 // as in CouchDB, a descending feed starts at the end
+	} else if feed.codec.ResumesAtEnd() || options.limit == math.MaxInt {
+		feed.position = feed.codec.TakeRewind(feed.position)
 	}
 	ctx := h.request.Context()
 	feed.appendStart()
@@ -62,6 +68,11 @@ func (h *changesHandler) getChanges() error {
 }
 
 func (f *changesFeed) isLive() bool { return f.options.mode != feedNormal && !f.options.descending }
+
+// isOrderIndependent tells that rows only add to the reader's set of revisions, as a replicator's do. Any other row replaces the earlier ones of its document.
+func (f *changesFeed) isOrderIndependent() bool {
+	return f.options.allLeaves && !f.options.includeDocuments && !f.options.removals
+}
 
 func (f *changesFeed) appendStart() {
 	switch f.options.mode {
@@ -206,12 +217,17 @@ func (f *changesFeed) appendEnd(pendingCount uint64) {
 
 // estimatePending returns an upper bound of the remaining rows; an exact count would need a scan.
 func (f *changesFeed) estimatePending() uint64 {
-	if f.complete {
-		return 0
-	}
-	remaining := f.highWatermark - min(f.position, f.highWatermark)
-	if f.options.descending && f.position > 0 {
+	var remaining uint64
+	if !f.complete && f.options.descending && f.position > 0 {
 		remaining = f.position - 1
+	} else if !f.complete {
+		remaining = f.highWatermark - min(f.position, f.highWatermark)
+	}
+	if rewound := f.codec.PeekRewind(f.position); rewound < f.position && !f.options.descending {
+		return 2*remaining + f.position - rewound // The rest of the feed is listed before the rewind, and again after it.
+	}
+	if f.options.removals {
+		return remaining // The counts omit hidden and dropped documents.
 	}
 	info := f.handle.Database().Info()
 	total := info.DocumentCount + info.DeletedCount

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/portmere/coppice/internal/document"
-	"github.com/portmere/coppice/internal/feedposition"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -22,13 +21,13 @@ const (
 // after filtering, because a short page ends a one-shot replication.
 func (f *changesFeed) appendAvailableRows(ctx context.Context) error {
 	for {
-		translations := f.codec.listTranslations()
+		f.translations = f.codec.listTranslations()
 		page, err := f.readPage()
 		if err != nil {
 			return err
 		}
 		f.raiseHighWatermark(page.HighWatermark)
-		consumedCount, err := f.appendPage(&page, translations)
+		consumedCount, err := f.appendPage(&page)
 		if err != nil {
 			return err
 		}
@@ -45,7 +44,9 @@ func (f *changesFeed) appendAvailableRows(ctx context.Context) error {
 		} else if !page.Complete {
 			f.position = page.Through
 		}
-		if page.Complete || f.rowCount == f.options.limit {
+		if page.Complete && f.isRewindDue() {
+			f.position, f.suffix, f.complete = f.codec.TakeRewind(f.position), "", false
+		} else if page.Complete || f.rowCount == f.options.limit {
 			return nil
 		}
 		if err := cmp.Or(ctx.Err(), f.flushDuringScan()); err != nil {
@@ -61,18 +62,23 @@ func (f *changesFeed) raiseHighWatermark(sequence uint64) {
 	}
 }
 
+// isRewindDue applies at the end of the feed. A normal feed with rows ends there, so that a reader who alternates between servers gets a short page.
+func (f *changesFeed) isRewindDue() bool {
+	return f.codec.PeekRewind(f.position) < f.position && !f.options.descending && f.rowCount < f.options.limit && (f.rowCount == 0 || f.isLive())
+}
+
 // appendPage is appendEntries for page. If it ends the feed, the tokens from its last entry on have translations.
-func (f *changesFeed) appendPage(page *store.Page, translations []feedposition.Translation) (consumedCount int, err error) {
-	if len(translations) == 0 || !page.Complete || f.options.descending {
+func (f *changesFeed) appendPage(page *store.Page) (consumedCount int, err error) {
+	if len(f.translations) == 0 || !page.Complete || f.options.descending {
 		return f.appendEntries(page.Entries)
 	}
 	lastIndex := max(0, len(page.Entries)-1)
 	if consumedCount, err = f.appendEntries(page.Entries[:lastIndex]); err != nil || len(page.Entries) > 0 && f.rowCount == f.options.limit {
 		return consumedCount, err
 	}
-	isFiltered := !f.access.ReadAll || f.options.channels != nil || f.options.selector != nil
+	isFiltered := !f.access.ReadAll || f.options.channels != nil || f.options.selector != nil || !f.isOrderIndependent()
 	// The documents of the rows may be newer than the page.
-	f.codec.Translate(translations, f.handle.Database().DurableSequence(), isFiltered)
+	f.codec.Translate(f.translations, f.handle.Database().DurableSequence(), isFiltered)
 	f.suffix = f.codec.formatSuffix(f.highWatermark)
 	lastCount, err := f.appendEntries(page.Entries[lastIndex:])
 	return consumedCount + lastCount, err
@@ -158,13 +164,23 @@ func (f *changesFeed) appendEntries(entries []store.Entry) (consumedCount int, e
 	return consumedCount, nil
 }
 
+// beginOwnRow is beginRow for a row from this server's store.
+func (f *changesFeed) beginOwnRow(sequence uint64) {
+	// Only peers know what they have merged of each other. On other servers, a reader without affinity would repeat the feeds without end.
+	if f.rowCount == 0 && !f.isOrderIndependent() && f.server.node.HasPeers(f.handle.Database()) {
+		f.codec.RequireRewinds(f.translations)
+		f.suffix = f.codec.formatSuffix(f.highWatermark)
+	}
+	f.beginRow(sequence)
+}
+
 // appendEntryRow appends a row from the index alone. A document that has left the reader's channels
 // has no row by default: a stock replicator would request it and abort on the miss.
 func (f *changesFeed) appendEntryRow(entry *store.Entry) {
 	if !f.isSelected(entry) || entry.Departed && !f.options.removals {
 		return
 	}
-	f.beginRow(entry.Sequence)
+	f.beginOwnRow(entry.Sequence)
 	f.buffer = document.AppendString(f.buffer, entry.ID)
 	if entry.Departed {
 		f.appendText(`,"changes":[],"removed":true`)
@@ -207,7 +223,7 @@ func (f *changesFeed) appendDocumentRow(sequence uint64, d *store.Document) erro
 			return err
 		}
 	}
-	f.beginRow(sequence)
+	f.beginOwnRow(sequence)
 	f.buffer = document.AppendString(f.buffer, d.ID)
 	f.recordListedLeaves(d.ID, leaves)
 	f.appendRevisions(listRevisions(leaves), winner.Deleted)

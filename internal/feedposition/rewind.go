@@ -1,0 +1,45 @@
+package feedposition
+
+import "slices"
+
+// A rewind tells that another server may have sent older states of the documents whose entries follow sequence, so the reader needs those again.
+//
+// It is kept beside the position until the scan has reached the end of the feed. Otherwise a reader who alternates between
+// two partitioned servers would get the same page from each without end.
+type rewind struct {
+	sequence   uint64
+	isRequired bool
+}
+
+// RequireRewinds precedes the first row for a reader whose last row of a document replaces the earlier ones.
+// The parts of other servers get a rewind to what this server had merged of their feeds, according to translations, which were listed before the scan.
+func (c *Codec) RequireRewinds(translations []Translation) {
+	for index := range c.foreign {
+		p, mergedSequence := &c.foreign[index], uint64(0)
+		if peerIndex := slices.IndexFunc(translations, func(t Translation) bool { return t.isOfPeer(*p) }); peerIndex >= 0 {
+			mergedSequence = translations[peerIndex].Sequence
+		}
+		if mergedSequence < p.rewind.apply(p.Sequence) {
+			p.rewind = rewind{mergedSequence, true}
+		}
+	}
+}
+
+func (r rewind) apply(position uint64) uint64 {
+	if r.isRequired {
+		return min(position, r.sequence)
+	}
+	return position
+}
+
+// ResumesAtEnd tells that the parsed position was the end of the feed when it was issued.
+func (c *Codec) ResumesAtEnd() bool { return c.own.Sequence >= c.own.HighWatermark }
+
+// PeekRewind returns position, or the lower one of the rewind that the reader still needs.
+func (c *Codec) PeekRewind(position uint64) uint64 { return c.own.rewind.apply(position) }
+
+// TakeRewind is PeekRewind for a scan that continues from the result. Later tokens have no rewind for this server.
+func (c *Codec) TakeRewind(position uint64) uint64 {
+	position, c.own.rewind = c.PeekRewind(position), rewind{}
+	return position
+}

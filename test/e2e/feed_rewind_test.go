@@ -1,0 +1,160 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+
+	"github.com/portmere/coppice/internal/cluster"
+	"github.com/portmere/coppice/test/require"
+)
+
+// A winnerReader applies the rows of _changes in order, as a back office does.
+type winnerReader struct {
+	query, since string
+	winners      map[string]string
+}
+
+func newWinnerReader(query string) *winnerReader {
+	return &winnerReader{query: query, since: "0", winners: map[string]string{}}
+}
+
+func (r *winnerReader) readPage(t testing.TB, n *cluster.Node) (rowCount int) {
+	t.Helper()
+	var page struct {
+		Results []struct {
+			ID      string `json:"id"`
+			Changes []struct {
+				Revision string `json:"rev"`
+			} `json:"changes"`
+		} `json:"results"`
+		LastSequence string `json:"last_seq"`
+	}
+	require.NoError(t, n.Client().DoJSON(t.Context(), http.MethodGet, "/orders/_changes?since="+r.since+r.query, nil, &page))
+	for _, row := range page.Results {
+		r.winners[row.ID] = row.Changes[0].Revision
+	}
+	r.since = page.LastSequence
+	return len(page.Results)
+}
+
+func setHubsOnline(t testing.TB, isOnline bool, hubs ...*cluster.Node) {
+	t.Helper()
+	for _, n := range hubs {
+		require.NoError(t, n.Client().DoJSON(t.Context(), http.MethodPut, "/_online", isOnline, nil))
+	}
+}
+
+func editOrder(t testing.TB, n *cluster.Node, id string) (revision string) {
+	t.Helper()
+	winner, err := n.Client().GetWinner(t.Context(), database, id)
+	require.NoError(t, err)
+	var result struct {
+		Revision string `json:"rev"`
+	}
+	require.NoError(t, n.Client().DoJSON(t.Context(), http.MethodPut, "/orders/"+id+"?rev="+winner.Revision, object{"channels": []string{"crew-1"}, "hub": n.Name}, &result))
+	return result.Revision
+}
+
+// startPartitionedHubs returns two hubs that both have orderCount orders, and have been taken offline.
+func startPartitionedHubs(t *testing.T, orderCount int) (first, second *cluster.Node) {
+	c, fleet := addFleet(t, 2, 0, 0)
+	require.NoError(t, c.Start(t.Context()))
+	first, second = fleet.Hubs[0], fleet.Hubs[1]
+	require.NoError(t, writeOrders(t.Context(), first, "order", orderCount))
+	require.WaitUntil(t, "the second hub has the orders", func() bool { return len(listDocumentIDs(t, second)) == orderCount })
+	setHubsOnline(t, false, first, second)
+	return first, second
+}
+
+func TestFeedRepeatsAStateAfterAnOlderRowOfALaggingHub(t *testing.T) {
+	t.Parallel()
+	first, second := startPartitionedHubs(t, 5)
+	revision := editOrder(t, first, "order-0")
+	for _, query := range []string{"", "&limit=2", "&limit=2&feed=longpoll&timeout=1", "&channels=crew-1&limit=2"} {
+		// Without an earlier position on the second hub, it lists its older state.
+		reader := newWinnerReader(query)
+		for _, n := range []*cluster.Node{first, second, first} {
+			for reader.readPage(t, n) > 0 {
+			}
+			if isCurrent := reader.winners["order-0"] == revision; n == first && !isCurrent {
+				t.Errorf("query %q: the last row of order-0 has %s, expected %s", query, reader.winners["order-0"], revision)
+			}
+		}
+	}
+}
+
+func TestReaderThatAlternatesBetweenHubsReachesTheEnd(t *testing.T) {
+	t.Parallel()
+	const orderCount, limit = 40, 3
+	first, second := startPartitionedHubs(t, orderCount)
+	hubs, reader := []*cluster.Node{first, second}, newWinnerReader(fmt.Sprint("&limit=", limit))
+	for index := range orderCount {
+		editOrder(t, hubs[index%2], fmt.Sprint("order-", index))
+	}
+	for pageCount := 0; reader.readPage(t, hubs[pageCount%2]) == limit; pageCount++ {
+		if pageCount > 2*orderCount {
+			t.Fatalf("no short page among %d during the partition", pageCount)
+		}
+	}
+	setHubsOnline(t, true, hubs...)
+	require.WaitUntil(t, "both feeds are idle, and the reader has every edit", func() bool {
+		rowCount := reader.readPage(t, first) + reader.readPage(t, second)
+		for _, revision := range reader.winners {
+			if revision[0] != '2' {
+				return false
+			}
+		}
+		return rowCount == 0 && len(reader.winners) == orderCount
+	})
+}
+
+func TestFeedAfterAFailoverListsAnEditThatALostWinnerHadHidden(t *testing.T) {
+	t.Parallel()
+	first, second := startPartitionedHubs(t, 1)
+	// The second hub defers the longer branch, because that has a photo.
+	require.NoError(t, second.Client().DoJSON(t.Context(), http.MethodPut, "/_attachments_paused", true, nil))
+	parent := editOrder(t, first, "order-0")
+	require.NoError(t, first.Client().DoJSON(t.Context(), http.MethodPut, "/orders/order-0/photo?rev="+parent, []byte("content"), nil))
+	revision := editOrder(t, second, "order-0")
+	require.NoError(t, writeOrders(t.Context(), second, "later", 1))
+	setHubsOnline(t, true, first, second)
+	require.WaitUntil(t, "the first hub translates a replicator's position past the edit", func() bool {
+		replicator := newWinnerReader("&style=all_docs")
+		replicator.readPage(t, first)
+		return len(replicator.winners) == 2 && replicator.readPage(t, second) == 0
+	})
+	readers := []*winnerReader{newWinnerReader(""), newWinnerReader("&style=all_docs&include_docs=true")}
+	for _, reader := range readers {
+		reader.readPage(t, first)
+	}
+	require.NoError(t, first.Kill())
+	for _, reader := range readers {
+		if reader.readPage(t, second); reader.winners["order-0"] != revision {
+			t.Errorf("query %q: the last row of order-0 has %s, expected %s", reader.query, reader.winners["order-0"], revision)
+		}
+	}
+}
+
+func TestPendingIncludesTheRemovalsOfDroppedDocuments(t *testing.T) {
+	t.Parallel()
+	const orderCount = 10
+	c, fleet := addFleet(t, 1, 0, 1)
+	require.NoError(t, c.Start(t.Context()))
+	hub, tablet := fleet.Hubs[0], fleet.Tablets[0]
+	require.NoError(t, writeOrders(t.Context(), hub, "order", orderCount))
+	require.WaitUntil(t, "the tablet has the orders", func() bool { return len(listDocumentIDs(t, tablet)) == orderCount })
+	for _, id := range listDocumentIDs(t, hub) {
+		winner, err := hub.Client().GetWinner(t.Context(), database, id)
+		require.NoError(t, err)
+		require.NoError(t, hub.Client().DoJSON(t.Context(), http.MethodPut, "/orders/"+id+"?rev="+winner.Revision, object{"channels": []string{"other"}}, nil))
+	}
+	require.WaitUntil(t, "the tablet has removed the orders", func() bool { return len(listDocumentIDs(t, tablet)) == 0 })
+	var page struct {
+		PendingCount int `json:"pending"`
+	}
+	require.NoError(t, tablet.Client().DoJSON(t.Context(), http.MethodGet, "/orders/_changes?removals=true&limit=3", nil, &page))
+	if page.PendingCount < orderCount-3 {
+		t.Errorf("pending is %d, expected at least %d", page.PendingCount, orderCount-3)
+	}
+}
