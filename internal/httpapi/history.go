@@ -62,5 +62,8 @@ func (h *documentWriter) revertRevision() error {
 	if err != nil {
 		return err
 	}
+	if !h.waitForQuorum(h.documentID) {
+		return h.sendJSON(http.StatusAccepted, result)
+	}
 	return h.sendJSON(http.StatusCreated, result)
 }

@@ -124,3 +124,13 @@ func TestResolutionIsTheBaseOfALaterConflict(t *testing.T) {
 	s.putPath("a", `"n":2,"result":1,`, "0", "l", "r")
 	s.get("/db/_diff/a?merged=true").check("rows.*.state", "mergeable").check("rows.0.changes.*.base", "2 -").check("rows.0.changes.*.merged", "3 1")
 }
+
+func TestResolveAndRevertTakeAQuorum(t *testing.T) {
+	s := startHistoryServer(t)
+	revisions := s.putVersions(`{"a":1}`, `{"a":2}`)
+	// The server has no peer, so it cannot confirm a second copy.
+	reverted := s.expect(202, "POST", "/db/_revert/a?w=2", fmt.Sprintf(`{"rev":%q}`, revisions[1])).query("rev")
+	s.get("/db/a").check("_rev", reverted).check("a", "1")
+	resolved := s.expect(202, "POST", "/db/_resolve/a?w=2", fmt.Sprintf(`{"leaves":[%q],"doc":{"a":3}}`, reverted)).query("rev")
+	s.expect(201, "POST", "/db/_revert/a?w=1", fmt.Sprintf(`{"rev":%q}`, resolved))
+}

@@ -20,8 +20,9 @@ var (
 		"endkey": jsonType, "end_key": newAliasType(jsonType, "endkey"),
 	})
 
-	bodyInput    = routeInput{readsBody: true}
-	listingInput = routeInput{parameters: mergeParameters(rangeParameters, parameterTypes{
+	bodyInput       = routeInput{readsBody: true}
+	quorumBodyInput = routeInput{readsBody: true, parameters: parameterTypes{"w": integerType}}
+	listingInput    = routeInput{parameters: mergeParameters(rangeParameters, parameterTypes{
 		"keys": jsonType, "include_docs": booleanType, "conflicts": booleanType, "attachments": booleanType, "update_seq": booleanType,
 		"startkey_docid": textType, "start_key_doc_id": newAliasType(textType, "startkey_docid"),
 		"endkey_docid": textType, "end_key_doc_id": newAliasType(textType, "endkey_docid"),
@@ -122,10 +123,10 @@ var routeInputs = map[string]routeInput{
 	"DELETE /{db}/_refused/{id}":  {parameters: parameterTypes{"digest": textType}},
 	"GET /{db}/_conflicts":        {parameters: parameterTypes{"channel": textType, "after": textType, "limit": integerType, "include_docs": booleanType}},
 	"POST /{db}/_count":           bodyInput,
-	"POST /{db}/_resolve/{id}":    bodyInput,
+	"POST /{db}/_resolve/{id}":    quorumBodyInput,
 	"GET /{db}/_diff/{id}":        {parameters: parameterTypes{"merged": booleanType}},
 	"GET /{db}/_history/{id}":     {parameters: parameterTypes{"after": textType, "limit": integerType}},
-	"POST /{db}/_revert/{id}":     bodyInput,
+	"POST /{db}/_revert/{id}":     quorumBodyInput,
 	"PUT /{db}/_policy":           bodyInput,
 	"GET /{db}/_attachment":       {parameters: parameterTypes{"id": textType, "sha256": textType, "length": integerType, "offset": integerType, "channel": textType, "retained_after": textType, "report": integerType, "replicated": textType, "known": textType, "peer": textType, "forward": newEnumType("true", "false")}},
 	"POST /{db}/_rollback_report": {parameters: parameterTypes{"epoch": textType, "proof": textType, "dropped": newEnumType("true", "false")}},
