@@ -87,6 +87,7 @@ type serverGroup struct {
 	server    string
 	progress  replicate.Progress
 	lastError error
+	oneShot   oneShotVerdict
 	// recorder is that of the latest session, and tracker outlasts it.
 	recorder *uploadRecorder
 	tracker  replicaTracker
@@ -489,8 +490,11 @@ func (n *Node) syncCredentials(ctx context.Context, l *link) error {
 // syncOnce succeeds on a manual link only if the database then serves. A recovery that a later peer begins needs another
 // delivery of the earlier ones, and no pull of the gate provides that.
 func (l *link) syncOnce(ctx context.Context, onProgress func(replicate.Progress)) (result replicate.Result, err error) {
+	var results []replicate.Result
 	for range 2 {
-		if result, err = l.syncGroups(ctx, onProgress); err != nil || !l.isManual() || !l.gate.verdict.Load().Documents.AwaitsCatchUp() {
+		roundResult, err := l.syncGroups(ctx, onProgress)
+		results = append(results, roundResult)
+		if result = replicate.JoinResults(results); err != nil || !l.isManual() || !l.gate.verdict.Load().Documents.AwaitsCatchUp() {
 			return result, err
 		}
 	}
@@ -510,20 +514,21 @@ func (l *link) syncGroups(ctx context.Context, onProgress func(replicate.Progres
 	}
 	err = l.node.supervisor.RunOnline(ctx, func(ctx context.Context) error {
 		var failures []error
+		var results []replicate.Result
 		for _, group := range l.groups {
 			if !l.isManual() {
 				group = &serverGroup{urls: group.urls, isPeer: group.isPeer, continuous: group}
 			}
-			var err error
-			result, err = l.newSyncClient(ctx, group, onProgress).RunOnce(ctx)
-			failures = append(failures, err)
+			groupResult, err := l.newSyncClient(ctx, group, onProgress).RunOnce(ctx)
+			results, failures = append(results, groupResult), append(failures, err)
 			if l.isManual() {
 				l.finishManualSession(ctx, group)
-			} else if result.Peer != "" {
+			} else if groupResult.Peer != "" {
 				// Before the sync, both sessions would have transferred the same documents.
 				notify.Send(group.continuous.wakeups.Checks)
 			}
 		}
+		result = replicate.JoinResults(results)
 		return errors.Join(failures...)
 	})
 	if result.Peer != "" {

@@ -18,6 +18,30 @@ type peerSession struct {
 	device   *devices.Session
 }
 
+// oneShotVerdict lets a one-shot sync that has caught up stand for the continuous session beside it, which may still be
+// comparing the same changes. It holds until that session ends, is complete up to the sync, or finds a backlog. Later edits count as pending.
+type oneShotVerdict struct {
+	// caughtUpTime is zero unless the verdict holds.
+	caughtUpTime time.Time
+	// pulledCount is the latest Pull.Changed of the continuous session.
+	pulledCount int64
+}
+
+func (v *oneShotVerdict) isCaughtUp() bool { return !v.caughtUpTime.IsZero() }
+
+func (v *oneShotVerdict) clear() { v.caughtUpTime = time.Time{} }
+
+func (v *oneShotVerdict) followProgress(continuous replicate.Progress) {
+	// Until a merge changes a document, the rest of the pull may be what the sync has delivered.
+	hasBacklog := continuous.Pull.Changed > v.pulledCount && continuous.Pull.Total > continuous.Pull.Done
+	if hasBacklog || continuous.Pull.DeferredCount+len(continuous.MissingChannels) > 0 || continuous.CaughtUp && continuous.GetCompleteTime().After(v.caughtUpTime) {
+		v.clear()
+	}
+	if continuous.BytesReceived > 0 { // A new session has no counts until its first report.
+		v.pulledCount = continuous.Pull.Changed
+	}
+}
+
 func (l *link) addPeerSession(s *incomingSession) *peerSession {
 	session := &peerSession{device: s.device}
 	session.uploadRecorder = uploadRecorder{link: l, tracker: new(replicaTracker), announcesOnDemand: s.announcesOnDemand, interrupt: s.cancel}
@@ -126,7 +150,9 @@ func (l *link) updateProgress(change func()) {
 func (l *link) advanceCompletionLocked() {
 	for _, group := range l.groups {
 		if group.connected {
-			l.recordCompletionLocked(group, l.getProgressLocked(group))
+			progress := l.getProgressLocked(group)
+			l.recordCompletionLocked(group, progress)
+			group.oneShot.followProgress(progress)
 		}
 	}
 }
@@ -149,6 +175,9 @@ func (l *link) recordProgress(group *serverGroup, progress replicate.Progress) {
 		group.progress = progress
 		if continuous := group.continuous; continuous != nil {
 			l.recordCompletionLocked(continuous, progress)
+			if continuous.oneShot.clear(); progress.CaughtUp {
+				continuous.oneShot.caughtUpTime = time.Now()
+			}
 			if progress.CaughtUp && !continuous.connected {
 				continuous.server, continuous.progress = group.server, progress
 			}
@@ -157,7 +186,10 @@ func (l *link) recordProgress(group *serverGroup, progress replicate.Progress) {
 }
 
 func (l *link) recordDisconnection(group *serverGroup) {
-	l.updateProgress(func() { group.connected = false })
+	l.updateProgress(func() {
+		group.connected = false
+		group.oneShot.clear()
+	})
 	l.observeDisconnection(group)
 }
 
@@ -179,5 +211,6 @@ func (l *link) recordFailure(group *serverGroup, err error) {
 		group.hasLoggedIncompatibility = replicate.IsIncompatible(err)
 	}
 	group.lastError, group.progress.CaughtUp = err, false
+	group.oneShot.clear()
 	l.storeCaughtUpLocked()
 }

@@ -135,14 +135,12 @@ func (set *linkSet) awaitsCompletion() bool {
 	return slices.ContainsFunc(set.members, func(l *link) bool { return l.gate == nil || l.gate.machine.AwaitsCompletion() })
 }
 
-// syncMembers is syncOnce for every member. The result is that of the first member that has not caught up, or else of the last.
-func (set *linkSet) syncMembers(ctx context.Context, onProgress func(replicate.Progress)) (result replicate.Result, err error) {
-	result, err = set.members[0].syncOnce(ctx, onProgress)
-	for _, l := range set.members[1:] {
-		memberResult, memberError := l.syncOnce(ctx, onProgress)
-		if err = errors.Join(err, memberError); result.CaughtUp {
-			result = memberResult
-		}
+// syncMembers is syncOnce for every member.
+func (set *linkSet) syncMembers(ctx context.Context, onProgress func(replicate.Progress)) (_ replicate.Result, err error) {
+	var results []replicate.Result
+	for _, l := range set.members {
+		result, memberError := l.syncOnce(ctx, onProgress)
+		results, err = append(results, result), errors.Join(err, memberError)
 	}
-	return result, err
+	return replicate.JoinResults(results), err
 }

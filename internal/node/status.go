@@ -109,8 +109,8 @@ func (l *link) buildStatus(database *store.Database) (SyncStatus, error) {
 	for _, group := range slices.Backward(l.groups) {
 		progress := l.getProgressLocked(group)
 		// The first group that is behind describes the link.
-		if status.CaughtUp || !progress.CaughtUp {
-			status.Server, status.Progress, status.CaughtUp = group.server, progress, progress.CaughtUp
+		if isCaughtUp := progress.CaughtUp || group.oneShot.isCaughtUp(); status.CaughtUp || !isCaughtUp {
+			status.Server, status.Progress, status.CaughtUp = group.server, progress, isCaughtUp
 		}
 		status.Connected = status.Connected || group.connected
 		if !group.connected || !progress.CaughtUp {
@@ -132,9 +132,8 @@ func (l *link) buildStatus(database *store.Database) (SyncStatus, error) {
 	}
 	status.CaughtUp = status.CaughtUp && (status.Attachments == nil || status.Attachments.PendingCount == 0)
 	status.CaughtUp = status.CaughtUp && err == nil && status.PendingEdits == 0 && !hasNewGrant && status.NotReady == ""
-	status.Percent = status.Progress.Percent()
-	if !status.CaughtUp {
-		status.Percent = min(status.Percent, 99)
+	if status.Percent = 100; !status.CaughtUp {
+		status.Percent = min(status.Progress.Percent(), 99)
 	}
 	return status, err
 }

@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -13,6 +14,9 @@ func (p Progress) GetCompleteTime() time.Time {
 		return time.Time{}
 	}
 	contactTime := p.contact.getTime()
+	if p.pullContact != nil {
+		contactTime = selectEarlier(contactTime, p.pullContact.getTime())
+	}
 	completeTime := contactTime
 	if !p.oneShotStartTime.IsZero() {
 		completeTime = selectEarlier(contactTime, p.oneShotStartTime)
@@ -49,6 +53,32 @@ func (p Progress) CombineWithReverse(reverse Progress) Progress {
 	p.settledWork += reverse.settledWork
 	p.updateCaughtUp()
 	return p
+}
+
+// JoinResults returns the result of a sync that had the consecutive parts results, such as one for each peer or shard.
+func JoinResults(results []Result) (joined Result) {
+	for index, result := range results {
+		if index == 0 {
+			joined = result
+		} else {
+			joined = joined.add(result)
+		}
+	}
+	return joined
+}
+
+func (r Result) add(next Result) Result {
+	r.Pull.addConcurrent(&next.Pull, r.Pull.Settled && next.Pull.Settled)
+	r.Push.addConcurrent(&next.Push, r.Push.Settled && next.Push.Settled)
+	r.BytesReceived, r.BytesSent = r.BytesReceived+next.BytesReceived, r.BytesSent+next.BytesSent
+	r.MissingChannels, r.UnsubscribedChannels = uniteChannels(r.MissingChannels, next.MissingChannels), uniteChannels(r.UnsubscribedChannels, next.UnsubscribedChannels)
+	r.CaughtUp, r.Peer = r.CaughtUp && next.CaughtUp, cmp.Or(next.Peer, r.Peer)
+	r.Seconds, r.FeedSeconds = r.Seconds+next.Seconds, r.Seconds+next.FeedSeconds
+	return r
+}
+
+func uniteChannels(first, second []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(first, second))))
 }
 
 func (d *Direction) addConcurrent(other *Direction, isSettled bool) {

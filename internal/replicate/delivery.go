@@ -122,12 +122,13 @@ func (d *deliveries) recordDelivery(tracker *deliveryTracker, direction *Directi
 	direction.refusedCount = int(min(delivery.RefusedCount, maxDeferred))
 	direction.deliveryTime = tracker.delivered.time
 	// The position falls while a refused document is transferred again.
-	if delivery.RefusedCount == 0 && delivery.Through >= tracker.delivered.through {
+	isDelivered := delivery.Through >= tracker.delivered.through
+	if delivery.RefusedCount == 0 && isDelivered {
 		direction.completeTime = tracker.delivered.time
 	}
 	// Each further delivery includes what was written during the one before, which usually ends a one-shot sync.
 	const minDeliveryCount = 3
-	direction.hasOnlyLaterChanges = tracker.deliveryCount >= minDeliveryCount
+	direction.hasOnlyLaterChanges = isDelivered && tracker.deliveryCount >= minDeliveryCount
 }
 
 // getDelivery returns nil until the refusals of earlier sessions have been retried.

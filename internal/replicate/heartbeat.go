@@ -14,10 +14,13 @@ const IdleHeartbeatInterval = longHeartbeatInterval
 
 const (
 	// A server sends heartbeats at the short interval until the client has caught up and asks for
-	// another. Clients always use the long one.
+	// another. Clients use the long one, except for a hub that has caught up with its peer.
 	shortHeartbeatInterval  = time.Second
 	mediumHeartbeatInterval = 4 * time.Second
 	longHeartbeatInterval   = 20 * time.Second
+
+	// peerSilenceTimeout ends the session of such a hub, so that it releases the receive lock to the session in the other direction.
+	peerSilenceTimeout = 3 * mediumHeartbeatInterval
 
 	// A server is silent for at most answerDelay while a frame arrives
 	// or awaits its answer, however busy it is.
@@ -197,8 +200,14 @@ func (s *session) handleHeartbeat(m *protocol.Heartbeat) {
 	interval := decodeInterval(m)
 	if h := &s.connection.heartbeater; s.isClient {
 		s.connection.readTimeout.Store(int64(max(interval*5/2, s.options.StallTimeout)))
+		if s.local.Peer {
+			h.update(func() { h.interval = mediumHeartbeatInterval })
+		}
 	} else {
 		h.update(func() { h.interval, h.requestedInterval = interval, interval })
+		if s.peer.Peer && s.hasCapability(protocol.CapabilityVersion6) {
+			s.connection.readTimeout.Store(int64(peerSilenceTimeout))
+		}
 	}
 }
 

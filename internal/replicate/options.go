@@ -116,6 +116,8 @@ type Progress struct {
 	settledWork        int64
 	hasSettled, isPeer bool
 	contact            *contactClock
+	// pullContact is not nil while another session with the peer receives in place of this one. Only its heartbeats tell that nothing awaits the pull.
+	pullContact *contactClock
 	// oneShotStartTime is zero in a continuous session. Any other stays settled although later changes are not sent.
 	oneShotStartTime time.Time
 	// hasOutgrownResumption tells that a resumed session is steady, and that an ordinary one should replace it.

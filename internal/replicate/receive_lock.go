@@ -15,6 +15,8 @@ type receiveLock struct {
 	released     chan struct{}
 	caughtUp     chan struct{}
 	markCaughtUp func()
+	// contact is that of the session that holds the lock.
+	contact *contactClock
 }
 
 type receiveLockKey struct {
@@ -24,13 +26,13 @@ type receiveLockKey struct {
 
 // acquireReceiveLock blocks until no other session receives from the source. It calls onCaughtUp
 // whenever a session that it waits for has caught up, and fails if abort becomes ready.
-func (e *Engine) acquireReceiveLock(ctx context.Context, key receiveLockKey, abort <-chan protocol.Message, onCaughtUp func()) (*receiveLock, error) {
+func (e *Engine) acquireReceiveLock(ctx context.Context, key receiveLockKey, contact *contactClock, abort <-chan protocol.Message, onCaughtUp func(*receiveLock)) (*receiveLock, error) {
 	for {
 		e.mutex.Lock()
 		current, held := e.receiveLocks[key]
 		if !held {
 			caughtUp := make(chan struct{})
-			current = &receiveLock{make(chan struct{}), caughtUp, sync.OnceFunc(func() { close(caughtUp) })}
+			current = &receiveLock{make(chan struct{}), caughtUp, sync.OnceFunc(func() { close(caughtUp) }), contact}
 			e.receiveLocks[key] = current
 		}
 		e.mutex.Unlock()
@@ -41,7 +43,7 @@ func (e *Engine) acquireReceiveLock(ctx context.Context, key receiveLockKey, abo
 			select {
 			case <-caughtUp:
 				caughtUp = nil
-				onCaughtUp()
+				onCaughtUp(current)
 			case <-current.released:
 				released = true
 			case <-abort:

@@ -114,12 +114,12 @@ func (r *receiver) getReceiveLockKey() receiveLockKey {
 
 // waitForReceiveLock also ends when the peer does: before Subscribe it sends the receiver nothing.
 func (r *receiver) waitForReceiveLock(ctx context.Context) (err error) {
-	r.acknowledger.receiveLock, err = r.engine.acquireReceiveLock(ctx, r.getReceiveLockKey(), r.receiverMailbox, func() {
-		r.updateProgress(func(p *Progress) { p.Pull.Settled = true })
+	r.acknowledger.receiveLock, err = r.engine.acquireReceiveLock(ctx, r.getReceiveLockKey(), r.contact, r.receiverMailbox, func(held *receiveLock) {
+		r.updateProgress(func(p *Progress) { p.Pull.Settled, p.pullContact = true, held.contact })
 		r.senderWake.Wake()
 	})
 	if err == nil {
-		r.updateProgress(func(p *Progress) { p.Pull.Settled = false })
+		r.updateProgress(func(p *Progress) { p.Pull.Settled, p.pullContact = false, nil })
 	}
 	return err
 }

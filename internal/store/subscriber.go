@@ -61,8 +61,21 @@ func (h *Handle) RepeatRemovals(ids, scope []string) (repeated []string, err err
 			if c.isModified = err == nil && c.loadError == nil && isRemoved(&c.previous); c.isModified {
 				d.refetches.repeated.add(c.id, &c.previous)
 			}
+			if c.isModified && c.previous.IsHidden() { // The upstream whose removal covered the state still holds it.
+				c.origin, err = t.reader.readOrigin(&c.previous)
+			}
 			return err
 		})
+}
+
+// readOrigin returns the Entry.Origin of the document with pointer, or 0 if its feed entry is damaged.
+func (r *reader) readOrigin(pointer *layout.Header) (uint64, error) {
+	key := r.database.space.AppendChannelKey(nil, nil, pointer.Sequence)
+	value, err := r.readValue(key)
+	if _, _, origin, decodeError := layout.DecodeEntry(key, value); err == nil && decodeError == nil {
+		return origin, nil
+	}
+	return 0, err
 }
 
 // DisputeRemovals answers a subscriber of scope that has removed ids on the confirmation of a single hub. If such a
