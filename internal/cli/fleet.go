@@ -190,6 +190,11 @@ func newFleetAddCommand(g *globalOptions) *cobra.Command {
 		if err := g.removeReplacedServers(command.Context(), fleet, nodes); err != nil {
 			return err
 		}
+		credentials, err := g.fetchCredentials(command.Context())
+		if err != nil {
+			return err
+		}
+		fleet.markRevokedServers(credentials)
 		earlierHubs, earlierDatabaseCount := fleet.listHubs(), len(fleet.Databases)
 		if err := fleet.addNodes(nodes); err != nil {
 			return newExitError(exitUsage, "%w", err)

@@ -38,6 +38,8 @@ type fleetDirectory struct {
 	Databases  []string      `json:"databases"`
 	Servers    []fleetServer `json:"servers"`
 	ShardCount int           `json:"shard_count,omitzero"`
+	// RevokedNames lists the servers that a hub has last called revoked.
+	RevokedNames []string `json:"revoked,omitempty"`
 
 	path      string
 	authority *certificate.Authority
@@ -126,6 +128,8 @@ func (f *fleetDirectory) addNodes(nodes []listedNode) error {
 		for _, name := range node.upstreams {
 			if name == node.Name || node.Role == auth.RoleHub || f.findServer(name) == nil {
 				return fmt.Errorf("%s %q cannot have the upstream %q: a depot or a tablet names another hub or depot", node.Role, node.Name, name)
+			} else if f.isRevoked(name) {
+				return fmt.Errorf("%s %q cannot have the upstream %q, whose credential was revoked", node.Role, node.Name, name)
 			}
 		}
 	}
@@ -224,7 +228,7 @@ func (f *fleetDirectory) listServerURLs(node listedNode, index int) []string {
 		}
 	}
 	for _, server := range f.Servers {
-		if f.ShardCount == 0 && server.Role == auth.RoleHub && server.Name != node.Name && !slices.Contains(node.upstreams, server.Name) {
+		if f.ShardCount == 0 && server.Role == auth.RoleHub && !f.isRevoked(server.Name) && server.Name != node.Name && !slices.Contains(node.upstreams, server.Name) {
 			hubURLs = append(hubURLs, server.getURL().String())
 		}
 	}

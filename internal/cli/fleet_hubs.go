@@ -22,7 +22,32 @@ import (
 )
 
 func (f *fleetDirectory) listHubs() []fleetServer {
-	return slices.DeleteFunc(slices.Clone(f.Servers), func(server fleetServer) bool { return server.Role != auth.RoleHub })
+	return slices.DeleteFunc(slices.Clone(f.Servers), func(server fleetServer) bool { return server.Role != auth.RoleHub || f.isRevoked(server.Name) })
+}
+
+func (f *fleetDirectory) isRevoked(name string) bool { return slices.Contains(f.RevokedNames, name) }
+
+func (g *globalOptions) fetchCredentials(ctx context.Context) ([]auth.CredentialInfo, error) {
+	var listing struct {
+		Credentials []auth.CredentialInfo `json:"credentials"`
+	}
+	err := g.callServer(ctx, http.MethodGet, "/_credentials", nil, &listing)
+	return listing.Credentials, err
+}
+
+// markRevokedServers sets RevokedNames. It spares the hubs if all are revoked, as the only hub serves without a token.
+func (f *fleetDirectory) markRevokedServers(credentials []auth.CredentialInfo) {
+	isRevoked := map[string]bool{}
+	for _, info := range credentials {
+		isRevoked[info.Name] = info.Revoked
+	}
+	hasValidHub := slices.ContainsFunc(f.Servers, func(server fleetServer) bool { return server.Role == auth.RoleHub && !isRevoked[server.Name] })
+	f.RevokedNames = nil
+	for _, server := range f.Servers {
+		if isRevoked[server.Name] && (hasValidHub || server.Role != auth.RoleHub) {
+			f.RevokedNames = append(f.RevokedNames, server.Name)
+		}
+	}
 }
 
 // checkNewDatabase refuses a database that the running hubs do not yet serve and exchange.
@@ -60,11 +85,8 @@ func (g *globalOptions) listHubDatabases(ctx context.Context, manifestDatabases 
 
 // checkOnlyHubCredential refuses a first peer for a hub whose token that peer would reject.
 func (g *globalOptions) checkOnlyHubCredential(ctx context.Context, name string) error {
-	var listing struct {
-		Credentials []auth.CredentialInfo `json:"credentials"`
-	}
-	err := g.callServer(ctx, http.MethodGet, "/_credentials", nil, &listing)
-	if slices.ContainsFunc(listing.Credentials, func(info auth.CredentialInfo) bool { return info.Name == name && (info.Revoked || info.IsKeyRevoked) }) {
+	credentials, err := g.fetchCredentials(ctx)
+	if slices.ContainsFunc(credentials, func(info auth.CredentialInfo) bool { return info.Name == name && (info.Revoked || info.IsKeyRevoked) }) {
 		return newExitError(exitUsage, "the token of %[1]s or its signing key was revoked, so a peer would reject that hub: "+
 			"first write the output of `coppice credential issue %[1]s --replace` to its token file", name)
 	}

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"net/http"
 	"slices"
 
 	"github.com/portmere/coppice/internal/auth"
@@ -16,14 +15,12 @@ func (g *globalOptions) removeReplacedServers(ctx context.Context, fleet *fleetD
 	if !slices.ContainsFunc(fleet.Servers, isTaken) {
 		return nil
 	}
-	var listing struct {
-		Credentials []auth.CredentialInfo `json:"credentials"`
-	}
-	if err := g.callServer(ctx, http.MethodGet, "/_credentials", nil, &listing); err != nil {
+	credentials, err := g.fetchCredentials(ctx)
+	if err != nil {
 		return err
 	}
 	fleet.Servers = slices.DeleteFunc(fleet.Servers, func(server fleetServer) bool {
-		return isTaken(server) && slices.ContainsFunc(listing.Credentials, func(info auth.CredentialInfo) bool { return info.Name == server.Name && info.Revoked })
+		return isTaken(server) && slices.ContainsFunc(credentials, func(info auth.CredentialInfo) bool { return info.Name == server.Name && info.Revoked })
 	})
 	return nil
 }
