@@ -14,6 +14,9 @@ import (
 	"github.com/portmere/coppice/internal/store"
 )
 
+// ErrServerRevoked ends the error of CheckNotRevoked for a revoked name. Unlike ErrRevoked, it does not concern this node's credential.
+var ErrServerRevoked = errors.New(revokedReason)
+
 // A ServerCredential identifies the token that a hub or depot uses on its own links, without disclosing it. It is
 // not signed: it stops a revoked server that keeps running, not one whose software was modified.
 type ServerCredential struct {
@@ -72,7 +75,7 @@ func (c ServerCredential) CheckNotRevoked(records *store.Database) error {
 func CheckNotRevoked(records *store.Database, name string) error {
 	enrolled, err := readEnrolment(records.WithAccess(store.FullAccess), name)
 	if err == nil && enrolled.revocation.value.IsFinal && !enrolled.isActive() {
-		return fmt.Errorf("the credential of %q was revoked", name)
+		return fmt.Errorf("the credential of %q %w", name, ErrServerRevoked)
 	}
 	if errors.Is(err, store.ErrCorruption) {
 		return nil // Only a sync repairs the record.

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/internal/node/readiness"
 	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/replicate/transport"
 	"github.com/portmere/coppice/internal/store"
@@ -63,24 +64,40 @@ func (o *sessionObserver) checkServer(records *store.Database, server serverIden
 	if server.isStated && (o.isPeer || isSource || server.credential.HasKnownKey(records)) {
 		err = server.credential.CheckNotRevoked(records)
 	}
-	if err != nil || !o.isPeer && !isSource {
+	if !o.isPeer && !isSource {
 		return err
 	}
 	key := peerNamePrefix + remote.RedactURL(server.url)
-	previousName, err := records.GetMetadata(key)
-	if !o.isPeer {
-		err = nil // The name is stored again.
-	} else if err == nil {
-		err = auth.CheckNotRevoked(records, server.name)
+	previousName, readError := records.GetMetadata(key)
+	if o.isPeer {
+		err = cmp.Or(err, readError, auth.CheckNotRevoked(records, server.name))
+		// A peer without a token, or of an older version, must not shed its revocation by changing its name.
+		if err == nil && !server.isStated && previousName != nil {
+			err = auth.CheckNotRevoked(records, string(previousName))
+		}
 	}
-	// A peer without a token, or of an older version, must not shed its revocation by changing its name.
-	if err == nil && o.isPeer && !server.isStated && previousName != nil {
-		err = auth.CheckNotRevoked(records, string(previousName))
-	}
-	if name := cmp.Or(server.credential.Name, server.name); err == nil && name != string(previousName) {
+	if name := cmp.Or(server.credential.Name, server.name); (err == nil || !o.isPeer) && name != string(previousName) {
 		_ = records.PutMetadataLazily(store.MetadataEntry{Key: key, Value: []byte(name)}) // A hub on a full disk must sync.
 	}
 	return err
+}
+
+// isSourceRevoked judges a server of authDatabase by the name that it last had, because a rejection states none.
+func (l *link) isSourceRevoked(source int) bool {
+	name, _ := l.database.GetMetadata(peerNamePrefix + remote.RedactURL(l.groups[source].urls[0]))
+	return name != nil && errors.Is(auth.CheckNotRevoked(l.database, string(name)), auth.ErrServerRevoked)
+}
+
+// reportRevokedSources follows a change of authDatabase, which may end a block.
+func (l *link) reportRevokedSources() {
+	if l.settings.Database != authDatabase || l.gate.verdict.Load().Credentials != readiness.AdmitNone {
+		return
+	}
+	for source := range l.groups {
+		if l.isSourceRevoked(source) {
+			l.gate.reportEvent(readiness.SourceRevoked{Source: source})
+		}
+	}
 }
 
 // watchServer closes the connection of the session once its server is revoked, because an idle session would
@@ -105,6 +122,7 @@ func (o *sessionObserver) watchServer() (stop func()) {
 		watcher := records.Watch(nil)
 		defer watcher.Close()
 		for o.checkServer(records, server) == nil {
+			l.reportRevokedSources()
 			select {
 			case <-watcher.C:
 			case <-stopped:

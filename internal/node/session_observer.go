@@ -278,6 +278,10 @@ func (o *sessionObserver) describeFailure(err error) readiness.Failed {
 		failure.Reason = "a peer lacks the key of this node's credential"
 	case isResponse && (response.Kind == "unauthorized" || response.Kind == "forbidden"):
 		failure.Cause, failure.Reason = readiness.CauseDenied, fmt.Sprintf("a server rejects this node's credential: %.400s", response.Reason)
+		// A hub gets the signed revocation from a peer that rejects it, and then judges its other peers by that.
+		if response.Code == remote.CodeRevoked && o.link.settings.Database == authDatabase && !o.isPeer && !o.link.isSourceRevoked(o.source) {
+			failure.Cause = readiness.CauseRevoked
+		}
 	case isResponse && response.Kind == "service_unavailable":
 		failure.Cause, failure.Reason = readiness.CauseUnavailable, "a server cannot authenticate this node yet"
 	case o.isPeer && replicate.IsSelfSync(err):

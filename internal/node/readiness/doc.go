@@ -14,7 +14,8 @@
 // In any phase, a hub that has had a peer or a depot also refuses documents from its start until a witness has delivered.
 //
 // In any phase, the credentials are also blocked from when a source can be reached but its
-// revocations cannot be applied, until a source delivers them.
+// revocations cannot be applied, until a source delivers them. If a source says that the node's own
+// credential is revoked, no other source's delivery counts.
 //
 // docs/recovery.md gives the rules in prose, and testdata holds them as scenarios.
 package readiness

@@ -54,6 +54,8 @@ const (
 	CauseUnavailable Cause = "unavailable"
 	// CauseDenied is a server that rejects this node's credential.
 	CauseDenied Cause = "denied"
+	// CauseRevoked is CauseDenied by a server that is not known to be revoked, and says that this node's credential is.
+	CauseRevoked Cause = "revoked"
 	// CauseSelf is a peer that is this node.
 	CauseSelf Cause = "self"
 	// CauseUnapplied is a failure of this node to store what the server offered.
@@ -75,6 +77,9 @@ type RoundEnded struct {
 	// IsExhausted tells that no server can supply the others: each has answered without them, or they are not granted.
 	IsExhausted bool
 }
+
+// SourceRevoked reports that the server of a source is revoked, so that its CauseRevoked no longer counts.
+type SourceRevoked struct{ Source int }
 
 // Disconnected reports that the node has stopped trying a source.
 type Disconnected struct{ Source int }

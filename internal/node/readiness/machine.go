@@ -1,6 +1,7 @@
 package readiness
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/portmere/coppice/internal/backoff"
@@ -288,7 +289,7 @@ func (e Answered) apply(m *Machine) {
 	e.Evidence.apply(m)
 	s := m.sources[e.Source]
 	s.contact, s.hasAnswered, s.isFollowing, s.failureReason = contactEstablished, true, false, ""
-	s.round.sawSession, s.previousRound = true, round{}
+	s.round.sawSession, s.previousRound, s.revocationReason = true, round{}, ""
 	if e.DocumentCount > 0 {
 		m.recordWitnessAnswer()
 	}
@@ -298,7 +299,7 @@ func (e Delivered) apply(m *Machine) {
 	s := m.sources[e.Source]
 	s.hasAnswered = true
 	s.contact, s.round, s.isFollowing = contactDelivered, round{sawSession: true, sawInterruption: s.round.sawInterruption}, s.isFollowing || e.IsContinuous
-	m.isOverridden = m.isOverridden && e.Unapplied != "" && e.Unapplied == s.unapplied
+	m.isOverridden = m.isOverridden && cmp.Or(e.Unapplied, m.findRevocation()) != "" && e.Unapplied == s.unapplied
 	s.unapplied = e.Unapplied
 	switch {
 	case e.IsShared && (m.phase == phaseRecovering || m.witnesses.isActive && (s.isIncomplete() || m.witnesses.hasHubUpload)):
@@ -308,7 +309,26 @@ func (e Delivered) apply(m *Machine) {
 	default:
 		s.coverages[e.Server] = *e.Coverage
 	}
-	m.setBlock(e.Unapplied)
+	m.setBlock(cmp.Or(e.Unapplied, m.findRevocation()))
+}
+
+// findRevocation returns why no delivery ends the block: a server that still accepts the credential lacks its revocation, and maybe others.
+func (m *Machine) findRevocation() (reason string) {
+	for _, s := range m.sources {
+		reason = cmp.Or(reason, s.revocationReason)
+	}
+	return reason
+}
+
+func (e SourceRevoked) apply(m *Machine) {
+	s := m.sources[e.Source]
+	if s.revocationReason == "" {
+		return
+	}
+	s.revocationReason = ""
+	if m.findRevocation() == "" && m.isFollowing() && !m.hasSource(func(s *source) bool { return s.isFollowing && s.unapplied != "" }) {
+		m.setBlock("")
+	}
 }
 
 func (e Failed) apply(m *Machine) {
@@ -326,6 +346,9 @@ func (e Failed) apply(m *Machine) {
 		s.round.sawUnready, s.round.sawUnavailable = true, true
 	case CauseDenied:
 		s.round.denialReason = e.Reason
+		SourceRevoked{e.Source}.apply(m)
+	case CauseRevoked:
+		s.round.denialReason, s.revocationReason = e.Reason, e.Reason
 	case CauseSelf:
 		s.isSelf = true
 	case CauseUnapplied:
@@ -346,7 +369,7 @@ func (e RoundEnded) apply(m *Machine) {
 			ended.denialReason = other.previousRound.denialReason
 		}
 	}
-	if ended.denialReason != "" && !e.IsPartial && !m.isFollowing() {
+	if ended.denialReason != "" && !e.IsPartial && (!m.isFollowing() || s.revocationReason != "") {
 		// A node may lack the grant on the credentials. If it never received one, none can be revoked.
 		if !m.isEmpty || m.phase == phaseRecovering || m.phase == phaseAwaitingDepots {
 			m.setBlock(ended.denialReason)

@@ -17,7 +17,7 @@ var eventTypes = []readiness.Event{
 	readiness.Answered{}, readiness.Evidence{}, readiness.Delivered{}, readiness.Failed{}, readiness.RoundEnded{},
 	readiness.Disconnected{}, readiness.PullEnded{}, readiness.DiskRolledBack{}, readiness.TimerExpired{},
 	readiness.DepotReported{}, readiness.DepotsReported{}, readiness.Overridden{}, readiness.WitnessAnswered{}, readiness.WitnessUploaded{}, readiness.RollbackReported{}, readiness.PeerSeen{},
-	readiness.UploadStarted{}, readiness.UploadEnded{},
+	readiness.UploadStarted{}, readiness.UploadEnded{}, readiness.SourceRevoked{},
 }
 
 // TestScenarios runs the files in testdata; -rewrite regenerates their output. The input of the

@@ -20,6 +20,8 @@ type source struct {
 	contact                  contact
 	hasAnswered, isFollowing bool
 	failureReason            string
+	// revocationReason is that of a CauseRevoked, until the source accepts the credential or is itself revoked.
+	revocationReason string
 	// unapplied is that of the latest Delivered.
 	unapplied string
 	// round describes the running pass over the servers, and previousRound the one before it.
