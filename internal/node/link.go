@@ -43,7 +43,7 @@ type link struct {
 	database *store.Database
 	settings Link
 	// groups holds the upstreams, if any, as one group, and each peer as a group of its own.
-	// A depot's authDatabase has a group for each upstream.
+	// That of authDatabase has a group for each upstream.
 	groups []*serverGroup
 
 	// syncMutex serializes one-shot syncs.
@@ -177,7 +177,7 @@ func (n *Node) startSuccessorLink(database *store.Database, settings Link, previ
 func (n *Node) newLink(set *linkSet, database *store.Database, settings Link, s shard.Shard) *link {
 	l := &link{linkSet: set, shard: s, node: n, database: database, settings: settings, syncMutex: make(chan struct{}, 1), flushMutex: make(chan struct{}, 1), startTime: time.Now()}
 	l.connections, l.disconnections, l.peerSessions = make(chan struct{}, 1), make(chan struct{}, 1), map[uint64][]*peerSession{}
-	if settings.Database == authDatabase && n.options.Role == RoleDepot {
+	if settings.Database == authDatabase {
 		// The first upstream that works may itself be cut off from a revocation that another has.
 		for _, upstream := range settings.Upstreams {
 			l.groups = append(l.groups, newServerGroup([]string{upstream}, false))

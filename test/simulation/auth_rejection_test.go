@@ -75,3 +75,20 @@ func TestRevocationOfADepotCountsUntilItsHubIsRevoked(t *testing.T) {
 		depot.requireReply(t, f.fleetToken, "GET /orders", http.StatusOK, "")
 	})
 }
+
+func TestHubGetsRevocationsFromEveryUpstream(t *testing.T) {
+	runAuthScenario(t, 3, func(t *testing.T, f *authFleet, depot *authServer) {
+		depot.losePower()
+		hub := f.hubs[2]
+		for index, upstream := range f.hubs[:2] {
+			upstream.link.Peers = []string{urlPrefix + f.hubs[1-index].name}
+			require.NoError(t, upstream.process.node.SetLink(upstream.link))
+		}
+		hub.link.Peers = nil
+		hub.setUpstreams(t, f.hubs[:2]...)
+		defer f.blockRoutes(f.replicas[:1], f.replicas[1:2], false)()
+		require.NoError(t, f.hubs[1].process.authenticator.Revoke("fleet", false))
+		time.Sleep(quietTime)
+		hub.requireReply(t, f.fleetToken, "GET /orders", http.StatusUnauthorized, "was revoked")
+	})
+}
