@@ -243,7 +243,7 @@ func (l *link) sendDatabaseRequest(ctx context.Context, method, serverURL, endpo
 	if err != nil {
 		return nil, err
 	}
-	request, err := http.NewRequestWithContext(ctx, method, baseURL+"/"+remote.EscapeSegment(l.getRemoteName())+"/"+endpoint+"?"+query.Encode(), nil)
+	request, err := http.NewRequestWithContext(l.bindAuthority(ctx), method, baseURL+"/"+remote.EscapeSegment(l.getRemoteName())+"/"+endpoint+"?"+query.Encode(), nil)
 	if err != nil {
 		return nil, err
 	}

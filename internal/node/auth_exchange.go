@@ -75,7 +75,7 @@ func (l *link) runExchanges(serverURL string) {
 
 // exchangeStatements requires the node's authenticator.
 func (l *link) exchangeStatements(ctx context.Context, hubURL string, scope auth.Scope) error {
-	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
+	ctx, cancel := context.WithTimeout(l.bindAuthority(ctx), exchangeTimeout)
 	defer cancel()
 	exchange, call := cmp.Or(l.exchanges[hubURL], &statementExchange{}), auth.NewExchangeCall(ctx, l.node.httpClient.Client, hubURL, buildTokenHeader(l.getToken()))
 	return exchange.client.SendStatements(l.node.authenticator.Load(), call, scope, l.node.GetStatementTrust())

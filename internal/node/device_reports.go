@@ -190,7 +190,7 @@ func (l *link) sendDeviceReports(ctx context.Context, serverURL string) error {
 			return err
 		}
 		var reply DeviceReportsReply
-		attempt, cancel := context.WithTimeout(ctx, renewalTimeout)
+		attempt, cancel := context.WithTimeout(l.bindAuthority(ctx), renewalTimeout)
 		err = auth.CallServer(attempt, l.node.httpClient.Client, http.MethodPost, serverURL, DeviceReportsPath, buildTokenHeader(l.getToken()), body, &reply, auth.MaxExchangeBytes)
 		if cancel(); err != nil {
 			return err

@@ -390,7 +390,7 @@ func (l *link) listServers(urls []string) (servers []replicate.Server) {
 		servers = append(servers, replicate.Server{
 			Name: remote.RedactURL(serverURL),
 			Connect: func(ctx context.Context) (transport.Connection, error) {
-				connection, err := l.node.connect(ctx, serverURL, l.getRemoteName(), l.getToken())
+				connection, err := l.node.connect(l.bindAuthority(ctx), serverURL, l.getRemoteName(), l.getToken())
 				return connection.ObserveUpgrade(func(conn net.Conn, err error) error {
 					if err != nil {
 						return explainNotFound(err, serverURL)
@@ -401,6 +401,11 @@ func (l *link) listServers(urls []string) (servers []replicate.Server) {
 		})
 	}
 	return servers
+}
+
+// bindAuthority returns the context of a connection to a server of l, which must chain to the authority of l.
+func (l *link) bindAuthority(ctx context.Context) context.Context {
+	return remote.WithOwner(ctx, l.settings.Database)
 }
 
 // explainNotFound adds the likely cause to a 404 from a serverURL with a path. Such a URL is

@@ -142,7 +142,7 @@ func (l *link) callServers(ctx context.Context, call func(ctx context.Context, s
 	return l.node.supervisor.RunOnline(ctx, func(ctx context.Context) error {
 		var failures []error
 		for _, serverURL := range l.listServerURLs() {
-			attempt, cancel := context.WithTimeout(ctx, renewalTimeout)
+			attempt, cancel := context.WithTimeout(l.bindAuthority(ctx), renewalTimeout)
 			failure := call(attempt, serverURL)
 			cancel()
 			if failure == nil {

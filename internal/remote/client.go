@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"maps"
 	"net"
 	"net/http"
 	"net/url"
@@ -136,11 +137,22 @@ func (c *SyncClient) SetAuthority(owner string, serverURLs []string, roots *x509
 	c.authorities[owner] = authority
 }
 
-func (c *SyncClient) getTransports(address *url.URL) *transportPair {
+type ownerKey struct{}
+
+// WithOwner returns a context whose connections trust no authority but that which SetAuthority has given owner.
+func WithOwner(ctx context.Context, owner string) context.Context {
+	return context.WithValue(ctx, ownerKey{}, owner)
+}
+
+// getTransports gives a context without an owner the first authority that names the server.
+func (c *SyncClient) getTransports(ctx context.Context, address *url.URL) *transportPair {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, authority := range c.authorities {
-		if slices.Contains(authority.hosts, address.Host) {
+	if owner, hasOwner := ctx.Value(ownerKey{}).(string); hasOwner {
+		return cmp.Or(c.authorities[owner].transportPair, c.transports)
+	}
+	for _, owner := range slices.Sorted(maps.Keys(c.authorities)) {
+		if authority := c.authorities[owner]; slices.Contains(authority.hosts, address.Host) {
 			return authority.transportPair
 		}
 	}
@@ -159,7 +171,7 @@ func (c *SyncClient) CloseIdleConnections() {
 
 // RoundTrip implements http.RoundTripper.
 func (c *SyncClient) RoundTrip(request *http.Request) (*http.Response, error) {
-	transport := c.getTransports(request.URL).request
+	transport := c.getTransports(request.Context(), request.URL).request
 	response, err := transport.RoundTrip(request)
 	if err == nil {
 		c.Clock.observeResponse(response)

@@ -23,7 +23,7 @@ func (c *SyncClient) Connect(ctx context.Context, serverURL string) (*Connection
 	if err != nil {
 		return nil, err
 	}
-	connection, transport := &Connection{clock: &c.Clock}, c.getTransports(address).selectTransport(address).Clone()
+	connection, transport := &Connection{clock: &c.Clock}, c.getTransports(ctx, address).selectTransport(address).Clone()
 	for _, field := range []*func(context.Context, string, string) (net.Conn, error){&transport.DialContext, &transport.DialTLSContext} {
 		if dial := *field; dial != nil {
 			*field = func(ctx context.Context, network, address string) (_ net.Conn, err error) {
