@@ -121,6 +121,7 @@ func (a *Authenticator) ListFormerAccess(database string, current store.Access) 
 	if len(replaced) == 0 {
 		return nil, nil
 	}
+	current.KeyID = ""
 	if latest, _ := a.resolveCredential(current.Name, stored).Access(database); !reflect.DeepEqual(latest, current) {
 		return nil, nil
 	}

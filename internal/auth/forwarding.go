@@ -40,7 +40,10 @@ func (a *Authenticator) FindSenderRights(database string, sender store.PendingSe
 		return rights, err
 	}
 	principal := a.resolveCredential(sender.Name, stored)
+	key, _ := a.replica.getKey(sender.KeyID)
 	switch user := a.findAccount(sender.Name); {
+	case key.Revoked:
+		return rights, fmt.Errorf("%w: the key of the token with which %q sent the change has been revoked", store.ErrForbidden, sender.Name)
 	case user != nil && sender.EnrolledAt == 0 && receivedAt.UnixMilli() <= user.record.SupersededUntil:
 		return rights, fmt.Errorf("%w: the user %q has been removed since it sent the change", store.ErrForbidden, sender.Name)
 	case user != nil && sender.EnrolledAt == 0:

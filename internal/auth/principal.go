@@ -87,6 +87,9 @@ func (p *Principal) Access(database string) (access store.Access, ok bool) {
 		ReadAll:  slices.Contains(grant.Read, AllChannels),
 		WriteAll: slices.Contains(grant.Write, AllChannels),
 	}
+	if p.claims != nil {
+		access.KeyID = p.claims.keyID
+	}
 	if p.Role == RoleDepot {
 		access.Tier = store.TierDepot
 	}

@@ -28,10 +28,11 @@ func TestAccessByRole(t *testing.T) {
 		{Name: "hub", Role: RoleHub},
 	}})
 	require.NoError(t, err)
+	keyID := hub.signingKeys[0].id
 	full := &store.Access{Name: "hub", ReadAll: true, WriteAll: true, Tier: store.TierHub}
 	for index, expectedByDatabase := range []map[string]*store.Access{
-		{"orders": {Name: "tablet", Read: []string{"crew-1"}, Write: []string{"crew-1", "depot-1"}}, "other": nil, DatabaseName: nil},
-		{"orders": {Name: "depot", Read: []string{"depot-1"}, WriteAll: true, Tier: store.TierDepot}, "other": nil, "_other": nil, DatabaseName: {Name: "depot", ReadAll: true}},
+		{"orders": {Name: "tablet", Read: []string{"crew-1"}, Write: []string{"crew-1", "depot-1"}, KeyID: keyID}, "other": nil, DatabaseName: nil},
+		{"orders": {Name: "depot", Read: []string{"depot-1"}, WriteAll: true, Tier: store.TierDepot, KeyID: keyID}, "other": nil, "_other": nil, DatabaseName: {Name: "depot", ReadAll: true}},
 		{"orders": full, "other": full, DatabaseName: full},
 	} {
 		principal := requireValidToken(t, hub, issued[index].Token)

@@ -49,6 +49,8 @@ type PendingSender struct {
 	Name string `json:"name"`
 	// EnrolledAt is PendingAuthority.GetEnrollment on the node that authenticated Name.
 	EnrolledAt int64 `json:"enrolled_at_ms,omitzero"`
+	// KeyID is Access.KeyID.
+	KeyID string `json:"key_id,omitzero"`
 	// GroupsVersion is the time of the latest change of the groups of Name that this node knew.
 	GroupsVersion int64 `json:"groups_version,omitzero"`
 	// HasNoFormerGrants tells that none from before these two times was in effect on that node, so no hub applies one.

@@ -46,7 +46,7 @@ func (h *Handle) getSenderName() string {
 
 // appendSender extends PendingRecord.Senders with the sender of h.
 func (h *Handle) appendSender(senders []PendingSender) ([]PendingSender, error) {
-	sender, authority := PendingSender{Name: h.getSenderName()}, h.database.engine.store.pendingAuthority.Load()
+	sender, authority := PendingSender{Name: h.getSenderName(), KeyID: h.access.KeyID}, h.database.engine.store.pendingAuthority.Load()
 	var err error
 	if sender.Name == "" {
 		return senders, nil

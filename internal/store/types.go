@@ -59,6 +59,8 @@ type Access struct {
 	Tier              Tier
 	// CanAssign is the assign grant of routing.Access. A server's full access implies it.
 	CanAssign bool
+	// KeyID names the key that has signed the token of Name, if it has one. A pending record stores it.
+	KeyID string
 }
 
 // IsFull reports whether a may read and write every channel.

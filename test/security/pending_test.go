@@ -80,3 +80,14 @@ func TestDepotForwardsARoamingStockDevicesPendingRevisions(t *testing.T) {
 	f.waitForQuarantine(f.hub2, "foreign")
 	f.waitForLeaves(f.hub1, "foreign", foreign)
 }
+
+func TestKeyRevocationKeepsAPendingRevisionInTheQuarantine(t *testing.T) {
+	f := startHub(t)
+	f.node.SetAuthenticator(f.authenticator)
+	header := f.getHeader("tablet")
+	f.requireStatus(201, header, "PUT", "/orders/order?new_edits=false", `{"_deleted":true,"_revisions":{"start":2,"ids":["b","a"]}}`)
+	credential, _ := auth.ParseServerCredential(auth.FormatServerCredential(strings.TrimPrefix(header.Get("Authorization"), "Bearer ")))
+	require.NoError(t, f.authenticator.RevokeKey(credential.KeyID))
+	f.requireStatus(201, f.admin, "PUT", "/orders/order?new_edits=false", `{"_rev":"1-a","channels":["crew-1"]}`)
+	f.waitForReview("order", 200)
+}
