@@ -29,6 +29,9 @@ type earlierReport struct {
 	replicatedSequences map[string]uint64
 }
 
+// errReportUnconfirmed makes a manual link ask again, until manualReportLifetime has passed. An upstream's own link may have a short outage.
+var errReportUnconfirmed = errors.New("the upstream has not confirmed that two hubs hold the attachments")
+
 // evictionState is guarded by link.mutex.
 type evictionState struct {
 	// reportSource is the upstream that has answered last.
@@ -157,7 +160,10 @@ func (m *attachmentManager) evictForSpace(missingBytes int64) error {
 		return context.Cause(l.lifetime)
 	}
 	l.database.TrimPartialDownloads(int64(l.database.AttachmentBytes())-missingBytes, m.isDownloading)
-	return m.evictOnCurrentReport(l.lifetime, missingBytes)
+	if err := m.evictOnCurrentReport(l.lifetime, missingBytes); !errors.Is(err, errReportUnconfirmed) {
+		return err
+	}
+	return nil
 }
 
 // evictOnCurrentReport evicts nothing unless an upstream is connected, or confirms the report that it has given a manual link.
@@ -175,7 +181,7 @@ func (m *attachmentManager) evictOnCurrentReport(ctx context.Context, missingByt
 	}
 	excludedIDs, isConfirmed := m.confirmReport(ctx, source)
 	if !isConfirmed {
-		return nil // A manual link does not retry. Its next sync or download evicts.
+		return errReportUnconfirmed
 	}
 	isCurrentLocked := func(id string) bool { return m.eviction.epoch == source.epoch && !slices.Contains(excludedIDs, id) }
 	targetBytes := int64(l.database.AttachmentBytes()) - missingBytes
@@ -204,7 +210,7 @@ func (m *attachmentManager) evictOnEarlierReport(ctx context.Context, missingByt
 	}
 	excludedIDs, isConfirmed := m.confirmReport(ctx, report.reportSource)
 	if !isConfirmed {
-		return nil
+		return errReportUnconfirmed
 	}
 	return l.database.EvictAttachments(ctx, m.getBudget(), missingBytes, func(id string, sequence uint64) bool {
 		l.mutex.Lock()

@@ -69,3 +69,25 @@ func TestDownloadFromAnEarlierUpstreamIsEvictedOnlyOnItsCurrentReport(t *testing
 		})
 	}
 }
+
+func TestManualLinkRepeatsAnUnansweredConfirmationWhileItsReportLasts(t *testing.T) {
+	for outage, expectsEviction := range map[time.Duration]bool{30 * time.Second: true, 10 * time.Minute: false} {
+		runWithTwoHubs(t, func(t *testing.T, f *fleet, hub, _ *member) {
+			photo := hub.attachPhoto("order")
+			waitUntilQuiescent()
+			tablet := f.add("tablet", node.RoleTablet, buildOnDemandLink(onDemandPhotoBytes/2, "hub-1"))
+			tablet.sync()
+			waitUntilQuiescent()
+			release := tablet.getDatabase().Blobs().Protect(photo.SHA256)
+			require.NoError(t, tablet.fetchPhoto("order", photo))
+			time.Sleep(5 * time.Second) // The link repeats an eviction that finds a file in use.
+			f.setUnreachable("hub-1")
+			time.Sleep(5 * time.Second)
+			release()
+			time.Sleep(outage)
+			f.setUnreachable("")
+			waitUntilQuiescent()
+			tablet.requireDownloaded(!expectsEviction, photo)
+		})
+	}
+}
