@@ -240,6 +240,7 @@ func (t *transaction) finishHistory() {
 	}
 	for index := range t.changes {
 		if c := &t.changes[index]; c.isModified && c.history != nil {
+			t.database.requestWithheldReview(c.id)
 			if hash := c.history.nextTombstoneHash; hash != nil {
 				t.database.tombstoneHashes.Add(strings.Clone(c.id), cachedTombstoneHash{c.next.Sequence, *hash})
 			}

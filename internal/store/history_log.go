@@ -27,7 +27,8 @@ type historyLog struct {
 	// lastPosition changes under the commit lock.
 	lastPosition atomic.Uint64
 	// change is nil, or is closed by the next commit with a forwarded record.
-	change atomic.Pointer[chan struct{}]
+	change   atomic.Pointer[chan struct{}]
+	withheld withheldHistory
 }
 
 // historyCommit collects the log entry of one transaction.
@@ -65,6 +66,9 @@ func (d *Database) getHistoryLogRange(position uint64) kv.Range {
 }
 
 func (d *Database) loadHistoryLog() error {
+	if err := d.loadWithheldHistory(); err != nil {
+		return err
+	}
 	bounds := d.getHistoryLogRange(0)
 	bounds.Descending = true
 	return d.engine.Scan(bounds, func(key, _ []byte) error {
@@ -209,7 +213,7 @@ func (h *Handle) readHistoryItem(r *reader, key []byte, maxDeltaBytes int) (Hist
 
 // ReceiveHistory stores the records that the peer origin has sent, and returns the documents among them that have
 // conflicts. The result is applied but not yet durable. A device is the writer or uploader of all its records, whatever
-// they claim. It ignores records that are invalid or expired, that do not fit on the disk, or whose document
+// they claim. It ignores records that are invalid or expired, or that do not fit on the disk. It withholds those whose document
 // h may write under neither its present nor a former grant.
 func (h *Handle) ReceiveHistory(items []HistoryItem, origin uint64, isFromDevice bool) (conflictedIDs []string, _ error) {
 	d, now := h.database, time.Now()
@@ -231,13 +235,10 @@ func (h *Handle) ReceiveHistory(items []HistoryItem, origin uint64, isFromDevice
 			if isFromDevice || h.access.Tier == TierDevice {
 				record.AssignToDevice(h.access.Name, now.UnixMilli())
 			}
-			stored := &c.previous
-			if stored.IsEvicted() {
-				stored = new(layout.Header) // A depot forwards the push, whatever channels its marker has.
-			}
-			writeError := author.tryFormerAccess(func(writer *Handle) error { return writer.checkWriteRules(c.id, stored, nil) })
-			if writeError != nil || h.CheckShard(c.id) != nil || record.ReceivedAtMillis != 0 && record.ReceivedAtMillis < oldestMillis {
+			if h.CheckShard(c.id) != nil || record.ReceivedAtMillis != 0 && record.ReceivedAtMillis < oldestMillis {
 				return nil
+			} else if author.checkHistoryWrite(c) != nil {
+				return t.withholdHistoryRecord(h, c.id, &record)
 			}
 			if t.history.origin = origin; t.history.values == nil {
 				t.history.values = make(map[string][]byte)
@@ -255,6 +256,15 @@ func (h *Handle) ReceiveHistory(items []HistoryItem, origin uint64, isFromDevice
 		d.scheduleMerge(id)
 	}
 	return conflictedIDs, err
+}
+
+// checkHistoryWrite returns nil if h, under a present or former grant, may add records to the history of c.
+func (h *Handle) checkHistoryWrite(c *change) error {
+	stored := &c.previous
+	if stored.IsEvicted() {
+		stored = new(layout.Header) // A depot forwards the push, whatever channels its marker has.
+	}
+	return h.tryFormerAccess(func(writer *Handle) error { return writer.checkWriteRules(c.id, stored, nil) })
 }
 
 // getHistoryRetention is that of the policy. A tablet keeps a record until it is uploaded.

@@ -44,6 +44,7 @@ func (s *Store) SetPendingAuthority(authority PendingAuthority) {
 // RequestPendingReview must follow each change of a result of the PendingAuthority.
 func (s *Store) RequestPendingReview() {
 	for _, d := range s.getOpenDatabases() {
+		d.requestFullWithheldReview()
 		if d.pending.count.Load() > 0 {
 			d.pending.invalidateAll()
 			notify.Send(s.pendingSignals)
@@ -293,6 +294,7 @@ func (d *Database) ReviewPendingRecords(ctx context.Context, check ReplicaCheck)
 		isWaiting, failure := review(&entry, check)
 		awaitsReplicas, err = awaitsReplicas || isWaiting, cmp.Or(err, failure)
 	}
+	err = cmp.Or(err, d.reviewWithheldHistory(ctx))
 	if d.feed.appliedSequence.Load() > d.DurableSequence() {
 		err = cmp.Or(err, d.WaitUntilDurable())
 	}
