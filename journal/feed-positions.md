@@ -24,7 +24,7 @@ Only the chosen one was built.
 The research design gave every complete scan a translation. With a filter that skips a change: the peer creates an order in `crew-1`, this hub merges it and moves it to `crew-2`,
 the crew's reader sees nothing, and this hub is lost before it replicates the move. The peer still has the order in `crew-1`, before P.
 
-So a filtered reader's translation is pending until its peer has acknowledged the scanned feed (bug 757). The token carries the oldest pending one, because under load the newest is never acknowledged in time.
+So the translation of a filtered reader, and of one that sees only winners (bug 930), is pending until its peer has acknowledged the scanned feed (bug 757). The token carries the oldest pending one, because under load the newest is never acknowledged in time.
 Without that rule `TestFeedAfterAFailoverListsWhatALostChangeHadHidden` fails. Translating before the end of the feed fails `TestFeedSkipsNothingAcrossPartitionsCrashesAndLostDisks`.
 
 ## Measurements
