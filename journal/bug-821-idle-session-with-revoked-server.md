@@ -9,6 +9,8 @@
 **Fix.** Each outgoing session of a hub or depot watches `_auth`, and closes its connection when its server is revoked. A depot now also refuses to sync documents with such a server.
 For a further database, the server may belong to another fleet with equal names, so the check applies only if `_auth` has the key of its token.
 
+Renewals, password checks and questions about history skip a server whose last name is revoked: a depot had passed its clients' tokens to it.
+
 **Cost.** One goroutine for each outgoing session of a server. A depot leaves an upstream whose token was replaced until the new one is installed; that upstream answers 503 anyway once it knows.
 
 **Tests.** `TestRevocationEndsTheIdleSessionsOfADepotWithThatHub`, `TestRevocationEndsTheIdleSessionsOfAHubWithThatPeer`.

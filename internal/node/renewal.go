@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -137,11 +138,15 @@ func (l *link) requestRenewal(ctx context.Context, token string) (renewed string
 	return renewed, err
 }
 
-// callServers runs call for the link's servers in order, until it succeeds.
+// callServers runs call for the link's unrevoked servers in order, until it succeeds.
 func (l *link) callServers(ctx context.Context, call func(ctx context.Context, serverURL string) error) error {
 	return l.node.supervisor.RunOnline(ctx, func(ctx context.Context) error {
 		var failures []error
 		for _, serverURL := range l.listServerURLs() {
+			if l.node.isServerRevoked(serverURL) {
+				failures = append(failures, fmt.Errorf("the credential of %s %w", remote.RedactURL(serverURL), auth.ErrServerRevoked))
+				continue
+			}
 			attempt, cancel := context.WithTimeout(l.bindAuthority(ctx), renewalTimeout)
 			failure := call(attempt, serverURL)
 			cancel()

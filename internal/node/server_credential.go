@@ -82,10 +82,19 @@ func (o *sessionObserver) checkServer(records *store.Database, server serverIden
 	return err
 }
 
-// isSourceRevoked judges a server of authDatabase by the name that it last had, because a rejection states none.
+// isServerRevoked judges a server by the name that it last had, because only a session states one.
+func (n *Node) isServerRevoked(serverURL string) bool {
+	records, err := n.store.Database(authDatabase)
+	if err != nil {
+		return false
+	}
+	name, _ := records.GetMetadata(peerNamePrefix + remote.RedactURL(serverURL))
+	return name != nil && errors.Is(auth.CheckNotRevoked(records, string(name)), auth.ErrServerRevoked)
+}
+
+// isSourceRevoked applies to the link of authDatabase, whose sources have one server each.
 func (l *link) isSourceRevoked(source int) bool {
-	name, _ := l.database.GetMetadata(peerNamePrefix + remote.RedactURL(l.groups[source].urls[0]))
-	return name != nil && errors.Is(auth.CheckNotRevoked(l.database, string(name)), auth.ErrServerRevoked)
+	return l.node.isServerRevoked(l.groups[source].urls[0])
 }
 
 // reportRevokedSources follows a change of authDatabase, which may end a block.

@@ -41,6 +41,11 @@ func TestRevocationEndsTheIdleSessionsOfADepotWithThatHub(t *testing.T) {
 		depot.requireReply(t, "", "GET /orders/from-revoked", http.StatusNotFound, "")
 		revoked.requireReply(t, "", "GET /orders/from-depot", http.StatusNotFound, "")
 		current.requireReply(t, "", "GET /orders/from-depot", http.StatusOK, "")
+
+		// Nor does the depot give that hub a client's token.
+		depot.requireReply(t, f.fleetToken, "POST /_renew", http.StatusOK, "")
+		current.losePower()
+		depot.requireReply(t, f.fleetToken, "POST /_renew", http.StatusServiceUnavailable, "")
 	})
 }
 
