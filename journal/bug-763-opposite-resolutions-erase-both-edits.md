@@ -5,9 +5,10 @@
 **Cause.** Both leaves are latest common ancestors, and the base was their merge. Against that base, each resolution removes the other's edit.
 The property test's reference had the same rule, so it agreed.
 
-**Fix.** With several bases and an unshared resolution on each side, the base is unknown, and the conflict stays. The reference has the rule too.
+**Fix.** With an unshared resolution on each side, the base is unknown, and the conflict stays. The reference has the rule too.
+The first version also required several bases. A second tester model let each resolution meet the automatic merge first, which then was the only base.
 One resolution still merges with an automatic merge of the same leaves, and prevails.
 
-**Cost.** Two resolutions that would combine, because both took every edit and added another, also stay a conflict.
+**Cost.** Two resolutions that would combine, also those of different conflicts, stay a conflict.
 
-**Test.** `TestOppositeResolutionsStayAConflict`.
+**Test.** `TestOppositeResolutionsStayAConflict`, and its variant after an automatic merge.

@@ -6,4 +6,7 @@
 
 **Fix.** The depot forwards such an edit as a replicated root in a pending record, which the hubs judge by the author's grants. A record now keeps `IsDeletedAtSource`, so a deletion is listed too.
 
-**Test.** `TestEditWithoutAHistoryPassesADepotThatHasDroppedTheDocument`.
+**The first version lost an edit.** Its root had the id of the content, so that a repeated request would add nothing. A tester model restored the order's first content, and the hub took that root for a known ancestor.
+The id is now partly random. A request that RxDB repeats after a lost reply can therefore add an equal leaf.
+
+**Tests.** `TestEditWithoutAHistoryPassesADepotThatHasDroppedTheDocument`, `TestEditWithoutAHistoryThatEqualsTheCreationIsKept`.

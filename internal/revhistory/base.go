@@ -63,6 +63,7 @@ func (a *ancestry) addBranch(b branch) {
 	}
 }
 
+func (v *vertex) isAutomatic() bool  { return v.kind.isAutomatic() }
 func (v *vertex) isResolution() bool { return v.kind == ManualMerge }
 
 // isRedundant reports whether b adds only automatic merges, and so no edit.
@@ -98,9 +99,8 @@ func (a *ancestry) findBases(b branch) []*vertex {
 	}) {
 		return nil
 	}
-	// A resolution on each side has decided the conflict between the bases. Against their merge, each decision would remove the other's.
-	if len(bases) > 1 && slices.ContainsFunc(b.exclusive, (*vertex).isResolution) &&
-		slices.ContainsFunc(a.resolutions, isUnshared) {
+	// A resolution on each side may have decided the same conflict. Against a base that has both edits, each would remove the other's.
+	if slices.ContainsFunc(b.exclusive, (*vertex).isResolution) && slices.ContainsFunc(a.resolutions, isUnshared) {
 		return nil
 	}
 	slices.SortFunc(bases, func(left, right *vertex) int { return right.id.Compare(left.id) })

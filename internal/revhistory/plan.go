@@ -16,6 +16,8 @@ type Conditions struct {
 	// Channels are the current channels, sorted. A merge never moves a document, so its leaves must name exactly these.
 	Channels          []string
 	HasDeleteConflict bool
+	// Deletions are the tombstones that left their authors no live leaf, and that no resolution has seen.
+	Deletions []revtree.RevisionID
 }
 
 // A Merge is the revisions of one automatic merge, which must be committed together.
@@ -37,7 +39,7 @@ func (g *Graph) PlanMerge(conditions Conditions, isEligible func(loser *revtree.
 	case !g.policy.AutoMerge || winner.ID.Generation() >= revtree.MaxGeneration-1:
 		return nil
 	case conditions.HasDeleteConflict:
-		return g.planDeletion()
+		return g.planDeletion(conditions.Deletions)
 	case !slices.Equal(winner.Channels, conditions.Channels) || winner.Body == nil:
 		return nil
 	}
@@ -82,11 +84,20 @@ func (g *Graph) PlanMerge(conditions Conditions, isEligible func(loser *revtree.
 
 // planDeletion deletes the live leaves if they add only automatic merges to the branches that clients have deleted.
 // Without those merges the document would have no live leaf. Otherwise it returns nil.
-func (g *Graph) planDeletion() *Merge {
+func (g *Graph) planDeletion(deletions []revtree.RevisionID) *Merge {
 	deleted := &ancestry{graph: g, members: make(map[*vertex]bool)}
+	for _, id := range deletions {
+		deleted.addBranch(deleted.findBranch(g.vertices[id]))
+	}
+	// A client that deletes several leaves marks only the last. The author of any other tombstone may have chosen to keep
+	// a merge, unless it has deleted a merge's own parent, which was a leaf only until then, and has seen no further merge.
 	for _, leaf := range g.leaves {
-		if leaf.Deleted && leaf.Body != nil && !IsMergeTombstone(leaf) {
-			deleted.addBranch(deleted.findBranch(g.vertices[leaf.ID]))
+		v := g.vertices[leaf.ID]
+		if !leaf.Deleted || leaf.Body == nil || IsMergeTombstone(leaf) || len(v.parents) == 0 || !slices.ContainsFunc(v.parents[0].children, (*vertex).isAutomatic) {
+			continue
+		}
+		if b := deleted.findBranch(v); !slices.ContainsFunc(b.exclusive, (*vertex).isAutomatic) {
+			deleted.addBranch(b)
 		}
 	}
 	var parents []revtree.RevisionID

@@ -212,8 +212,12 @@ func TestOppositeResolutionsStayAConflict(t *testing.T) {
 }
 
 func TestDeletionThatHasSeenEveryEditEndsAnAutomaticMerge(t *testing.T) {
+	var deletions []revtree.RevisionID
 	deleteWinner := func(r *replica) {
-		r.writeRevisions(&Merge{Winner: r.getWinnerID(), Leaf: buildLeaf(r.t, r.getWinnerID(), true, `{}`)})
+		tombstone := buildLeaf(r.t, r.getWinnerID(), true, `{}`)
+		if r.writeRevisions(&Merge{Winner: r.getWinnerID(), Leaf: tombstone}); r.state.LiveLeafCount() == 0 {
+			deletions = append(deletions, tombstone.ID)
+		}
 	}
 	for name, test := range map[string]struct {
 		run       func(hub, tablet *replica)
@@ -222,6 +226,12 @@ func TestDeletionThatHasSeenEveryEditEndsAnAutomaticMerge(t *testing.T) {
 		"after a resolution": {func(_, tablet *replica) { tablet.resolveConflict(`{"a":2}`); deleteWinner(tablet) }, true},
 		"of both leaves":     {func(_, tablet *replica) { deleteWinner(tablet); deleteWinner(tablet) }, true},
 		"of one leaf":        {func(_, tablet *replica) { deleteWinner(tablet) }, false},
+		"of one of two merges": {func(hub, tablet *replica) {
+			tablet.editWinner(`{"a":1,"b":1,"c":1}`)
+			tablet.writeRevisions(tablet.planMerge())
+			tablet.pullState(hub)
+			deleteWinner(tablet)
+		}, false},
 		"beside a later edit": {func(hub, tablet *replica) {
 			hub.editWinner(`{"a":3}`)
 			deleteWinner(tablet)
@@ -229,11 +239,12 @@ func TestDeletionThatHasSeenEveryEditEndsAnAutomaticMerge(t *testing.T) {
 		}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
+			deletions = nil
 			hub, tablet := buildSharedConflict(t)
 			hub.writeRevisions(hub.planMerge())
 			test.run(hub, tablet)
 			hub.pullState(tablet)
-			if plan := hub.buildGraph().PlanMerge(Conditions{HasDeleteConflict: true}, acceptLoser); plan != nil {
+			if plan := hub.buildGraph().PlanMerge(Conditions{HasDeleteConflict: true, Deletions: deletions}, acceptLoser); plan != nil {
 				hub.writeRevisions(plan)
 			}
 			if count := hub.state.LiveLeafCount(); (count == 0) != test.isDeleted {
@@ -254,5 +265,24 @@ func TestStockResolutionPrevailsOverAConcurrentAutomaticMerge(t *testing.T) {
 	}
 	if body := string(hub.state.Winner().Body); hub.state.LiveLeafCount() == 1 && body != string(kept.Body) {
 		t.Errorf("the rejected value is in the only live leaf %s, expected %s", body, kept.Body)
+	}
+}
+
+func TestOppositeResolutionsStayAConflictAfterEachHasMetAnAutomaticMerge(t *testing.T) {
+	first, tablet := buildSharedConflict(t)
+	second, other := newReplica(t, "second", first.policy), newReplica(t, "other", first.policy)
+	other.pullState(tablet)
+	first.writeRevisions(first.planMerge())
+	second.pullState(first)
+	second.records = slices.Clone(first.records)
+	tablet.resolveConflict(`{"a":1,"b":0}`)
+	other.resolveConflict(`{"a":0,"b":1}`)
+	for hub, client := range map[*replica]*replica{first: tablet, second: other} {
+		hub.pullState(client)
+		hub.writeRevisions(hub.planMerge())
+	}
+	first.records = append(first.records, second.records...)
+	if first.pullState(second); first.planMerge() != nil {
+		t.Errorf("merged into %s, expected a conflict", first.planMerge().Leaf.Body)
 	}
 }

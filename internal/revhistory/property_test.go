@@ -49,7 +49,7 @@ func (u unprunedGraph) mergeLoser(
 			return !common[id] && GetMergeKind(id) == ManualMerge
 		})
 	}
-	if len(bases) > 1 && hasOwnResolution(heads...) && hasOwnResolution(loser) {
+	if hasOwnResolution(heads...) && hasOwnResolution(loser) {
 		return merged, false
 	}
 	base := u.contents[bases[0]]

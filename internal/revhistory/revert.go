@@ -5,6 +5,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/portmere/coppice/internal/fieldmerge"
 	"github.com/portmere/coppice/internal/revtree"
 )
 
@@ -28,8 +29,11 @@ func (g *Graph) PlanRevert(revision revtree.RevisionID, current *revtree.Leaf) (
 	if !isVisible || !row.HasChanges || row.UploadedBy == "" && row.Parent.Generation()+1 < revision.Generation() {
 		return revert, false
 	}
-	revert.Body, revert.Skipped = g.policy.Revert(getContent(current), before, after)
-	if !before.IsEmpty() || !row.Parent.IsZero() && g.vertices[row.Parent].hasContentID(before, false) {
+	isCreation := row.Parent.IsZero() || g.vertices[row.Parent].isTombstone(before)
+	if isCreation {
+		before = fieldmerge.Content{Body: []byte("{}")}
+	}
+	if revert.Body, revert.Skipped = g.policy.Revert(getContent(current), before, after); !isCreation {
 		return revert, true
 	}
 	isAdded := func(attachment revtree.Attachment) bool {
@@ -43,4 +47,9 @@ func (g *Graph) PlanRevert(revision revtree.RevisionID, current *revtree.Leaf) (
 	// What later edits have added stays with its readers.
 	revert.Body, revert.Skipped = g.policy.Revert(getContent(current), after.SelectMember("channels"), after)
 	return revert, true
+}
+
+// isTombstone reports whether v, which has content, was deleted. A stock peer's id proves nothing, and then an empty content decides.
+func (v *vertex) isTombstone(content fieldmerge.Content) bool {
+	return v.hasContentID(content, true) || content.IsEmpty() && !v.hasContentID(content, false)
 }

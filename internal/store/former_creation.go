@@ -62,9 +62,9 @@ func (h *Handle) ConvertDroppedCreation(edit *Edit) error {
 		if !pointer.IsEvicted() {
 			return nil
 		}
-		// Write reports an invalid edit.
+		// Write reports an invalid edit. The id of the content alone may be that of the document's first revision.
 		if revision, err := computeEditID(revtree.RevisionID{}, edit); err == nil {
-			edit.Path, edit.IsDeletedAtSource = []revtree.RevisionID{revision}, edit.Deleted
+			edit.Path, edit.IsDeletedAtSource = []revtree.RevisionID{document.GenerateBranchID(revision)}, edit.Deleted
 		}
 		return nil
 	})

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -127,4 +128,31 @@ func TestEditWithoutAHistoryPassesADepotThatHasDroppedTheDocument(t *testing.T) 
 		requireForwardedEdit(t, depot, hub, revision)
 		hub.requireDeleteConflict("a", isDeleted)
 	}
+}
+
+func TestEditWithoutAHistoryThatEqualsTheCreationIsKept(t *testing.T) {
+	hub, depot, _ := newDepotAfterRemoval(t, true)
+	client, edit := depot.db.WithAccess(crewAccess), newEdit("a", noParent, "only for crew", "crew")
+	require.NoError(t, client.ConvertDroppedCreation(&edit))
+	revision, err := writeEdit(client, edit)
+	require.NoError(t, err)
+	requireForwardedEdit(t, depot, hub, revision)
+}
+
+func TestRepeatedHandoverWithoutAHistoryAtADepotIsNoConflict(t *testing.T) {
+	knownbug.ExpectFailure(t, 774, "leaf count = 2")
+	hub, depot := newHub(t), newDepot(t)
+	access := Access{Name: crewAccess.Name, Read: []string{"crew"}, Write: []string{"crew", "office"}}
+	first := hub.put("a", "open", "crew")
+	copyDocument(t, hub.Handle, depot.Handle, "a", true)
+	client := depot.db.WithAccess(access)
+	require.NoError(t, pushStockEdit(client, newEdit("a", first, "done", "office")))
+	require.NoError(t, copyDocument(t, depot.Handle, hub.db.WithAccess(depotAccess), "a", false).Err)
+	sendRemoval(t, hub.Handle, depot, true)
+
+	repeated := newEdit("a", noParent, "done", "office")
+	require.NoError(t, client.ConvertDroppedCreation(&repeated))
+	require.NoError(t, pushStockEdit(client, repeated))
+	require.NoError(t, forwardRecords(t, depot, hub, access))
+	requireEqual(t, "leaf count", len(hub.getLeaves("a")), 1)
 }

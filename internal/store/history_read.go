@@ -57,6 +57,11 @@ func (r *reader) loadHistory(id string, state *revtree.State) (history documentH
 	records, err := r.readHistory(id)
 	history.Graph = revhistory.NewGraph(history.tree, records, r.database.Policy())
 	history.conditions = revhistory.Conditions{Channels: state.CurrentChannels(), HasDeleteConflict: state.HasDeleteConflict()}
+	for _, leaf := range history.tree.leaves {
+		if leaf.Deleted && slices.Contains(state.Routing().Deletions, routing.Deletion{Revision: leaf.ID.RoutingRevision()}) {
+			history.conditions.Deletions = append(history.conditions.Deletions, leaf.ID)
+		}
+	}
 	return history, err
 }
 
@@ -142,12 +147,8 @@ func (history documentHistory) selectRevertParent(revision revtree.RevisionID) *
 	if !candidates[0].Deleted {
 		return candidates[0]
 	}
-	marks := history.tree.Routing().Deletions
-	deletions := slices.DeleteFunc(slices.Clone(candidates), func(leaf *revtree.Leaf) bool {
-		return !slices.Contains(marks, routing.Deletion{Revision: leaf.ID.RoutingRevision()})
-	})
-	if len(deletions) > 0 {
-		candidates = deletions
+	if deletions := history.conditions.Deletions; len(deletions) > 0 {
+		candidates = slices.DeleteFunc(slices.Clone(candidates), func(leaf *revtree.Leaf) bool { return !slices.Contains(deletions, leaf.ID) })
 	}
 	return candidates[max(0, slices.IndexFunc(candidates, func(leaf *revtree.Leaf) bool { return leaf.ID == revision }))]
 }

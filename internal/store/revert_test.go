@@ -19,7 +19,7 @@ func buildBodyEdit(parent revtree.RevisionID, body string) Edit {
 }
 
 func TestRevertOfACreationDeletesTheDocumentOrKeepsItsChannels(t *testing.T) {
-	for _, origin := range []string{"first creation", "attachment", "tombstone"} {
+	for _, origin := range []string{"first creation", "attachment", "tombstone", "tombstone with members"} {
 		t.Run(origin, func(t *testing.T) {
 			hub := newHub(t)
 			hub.setHistoryDays(1)
@@ -29,6 +29,8 @@ func TestRevertOfACreationDeletesTheDocumentOrKeepsItsChannels(t *testing.T) {
 				edit.Attachments = append(edit.Attachments, hub.putBlob("photo", "pixels"))
 			case "tombstone":
 				hub.apply(Edit{ID: "a", Parent: hub.put("a", "earlier", "crew"), Deleted: true})
+			case "tombstone with members":
+				hub.apply(Edit{ID: "a", Parent: hub.put("a", "earlier", "crew"), Deleted: true, Body: []byte(`{"status":0}`)})
 			}
 			creation := hub.apply(edit)
 			requireEqual(t, "Deleted", hub.planRevert(creation).Deleted, true)
