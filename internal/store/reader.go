@@ -158,6 +158,7 @@ func (r *reader) openRecords() (err error) {
 // readRecord returns the verified record that h points to. It is valid until the next record is read.
 func (r *reader) readRecord(id string, h *layout.Header) (layout.Record, error) {
 	if h.Payload != nil {
+		r.loadedBytes += len(h.Payload)
 		return layout.Record{Channels: h.Channels, Payload: h.Payload}, nil
 	}
 	if err := r.openRecords(); err != nil {

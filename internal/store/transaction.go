@@ -16,6 +16,9 @@ import (
 // maxBatchDocuments bounds how long one commit holds its locks and the commit lock.
 const maxBatchDocuments = 256
 
+// maxLoadedBatchCount is high enough that edits of ordinary documents fill their batches.
+const maxLoadedBatchCount = 4
+
 // A transaction changes a set of locked documents in one atomic commit.
 type transaction struct {
 	database *Database
@@ -125,7 +128,8 @@ func (d *Database) update(ids []string, point *durabilityPoint, mutate func(*tra
 }
 
 // updateInBatches calls mutate for each index below count, in transactions of bounded size.
-// describe returns the id and the approximate size of an item.
+// describe returns the id and the approximate size of an item. A small item, such as a removal, may rewrite a large
+// record, so a transaction also ends once it has loaded maxLoadedBatchCount times the bytes of a batch.
 func (d *Database) updateInBatches(
 	count int, point *durabilityPoint, describe func(index int) (id string, size int), mutate func(t *transaction, index int) error,
 ) error {
@@ -148,6 +152,10 @@ func (d *Database) updateInGroups(
 			const recordOverheadBytes = 256
 			t.estimatedBytes = min(total, d.engine.store.tuning.maxBatchBytes) + recordOverheadBytes*len(ids) // A large item may be refused.
 			for offset := range ids {
+				if offset > 0 && ids[offset] != ids[offset-1] && t.reader.loadedBytes >= maxLoadedBatchCount*d.engine.store.tuning.maxBatchBytes {
+					ids = ids[:offset]
+					break
+				}
 				if err := mutate(t, start+offset); err != nil {
 					return err
 				}
