@@ -10,6 +10,7 @@ import (
 
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -102,5 +103,19 @@ func TestManualHubServesAfterASyncInWhichItsLastPeerHasTheFirstDocument(t *testi
 		f.members["a"].sync()
 		require.NoError(t, f.members["a"].CheckUp())
 		require.NoError(t, f.members["a"].readAsClient("first"))
+	})
+}
+
+func TestEmptyTabletAsksEveryUpstreamForItsWrites(t *testing.T) {
+	knownbug.ExpectFailure(t, 887, `tablet holds generations [] of "late"`)
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		f.addUnlinkedHub("first").edit("early", "crew")
+		f.addUnlinkedHub("second")
+		tablet := f.addTablet("tablet", "crew", "second")
+		tablet.edit("late", "crew")
+		tablet.sync()
+		tablet.restartFrom(vfs.NewCrashableMem(), node.Link{Database: databaseName, Upstreams: buildURLs("first", "second"), Channels: []string{"crew"}, Manual: true})
+		tablet.sync()
+		tablet.requireGenerations("late", 1)
 	})
 }

@@ -1,0 +1,5 @@
+# Bug 888: an empty depot with a manual link is up while it refuses tokens
+
+**Open.** It is the remainder of [bug 883](bug-883-ready-while-refusing.md), which has the failed attempt: programs wait for `/_up` before they request the first sync.
+
+**Test.** `TestEmptyDepotWithAManualLinkIsNotUp` is expected to fail.
