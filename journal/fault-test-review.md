@@ -44,8 +44,13 @@ For each easing it asked whether [the new routing](../docs/dropping.md) or anoth
 
 | Change | Verdict |
 |---|---|
-| The reference of `internal/revhistory/property_test.go` refuses opposite resolutions | As strict: the product must agree in both directions. It repeats the product's rule, which `plan_test.go` states independently. 620 merges remain in the runs without faults |
+| The reference of `internal/revhistory/property_test.go` refuses two sides that each have a resolution | As strict: the product must agree in both directions. It repeats the product's rule, which `plan_test.go` states independently |
 | `test/faults/converge.go` | Only the error's text changes |
 | `Makefile`, `test/split-tests` | Every test still runs. Tried on a package of 11 tests with one failure: all ran, and the command failed |
 | The 90 s of `checkMoveIsRegained` begin when the hub starts | Right: they included the simulator's own downtime |
 | An empty depot must answer 503; `addUnlinkedHub`; the formats and releases of the upgrade tests; the requests of the PouchDB tests | Stricter, or a fixture follows the product |
+| `revokeWhileUnlinked` first waits 90 s | Accepted, but narrower. A hub that is rejected before its first sync begins a recovery, as `recovery.md` states, and these tests no longer meet that case |
+| `TestHubsThatAStoppedHubHasRevokedServeWithNewTokens` issues both tokens first | Right: a hub now answers 503 to an issue during its check. The assertions are unchanged |
+| `TestFormerPairServesATabletUntilItsNewPairHasBackfilled` | Stricter: a later edit must pass the former pair, which must drop the channel afterwards |
+
+The review ends at 8cb3f5ea.
