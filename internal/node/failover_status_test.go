@@ -8,6 +8,7 @@ import (
 
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/node/uploads"
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -69,6 +70,13 @@ func (f *fleet) failOverReader(isHubRestored bool, writeChannels ...string) (rea
 	hub.stop()
 	_, _ = reader.Sync(f.t.Context(), databaseName, nil)
 	return reader
+}
+
+func TestReaderAtALaggingDepotHasNoRefusedDocument(t *testing.T) {
+	knownbug.ExpectFailure(t, 310, "reader reports {State:refused")
+	runFleetTest(t, func(_ *testing.T, f *fleet) {
+		f.failOverReader(false).requireUploadState("order", uploads.StateUploaded)
+	})
 }
 
 // The reader cannot tell this history from that of TestReaderWithTheOnlyCopyReportsItsRefusal. See docs/limits.md.

@@ -131,3 +131,26 @@ func TestDepotUploadsItsCorrectionAfterPullingTheWinningMove(t *testing.T) {
 		depot.requireBacklog(0, 0)
 	})
 }
+
+func TestDepotUploadsItsCorrectionBesideAWinningChainOfEqualLength(t *testing.T) {
+	knownbug.ExpectFailure(t, 966, "the hub has the pending records")
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		depotChannels, tabletChannels := []string{"crew-1", "crew-2"}, []string{"crew-1", "crew-4"}
+		f.grants["depot"] = store.Access{Name: "depot", Tier: store.TierDepot, Read: depotChannels, WriteAll: true}
+		f.grants["tablet"] = store.Access{Name: "tablet", Read: tabletChannels, WriteAll: true}
+		hub := f.add("hub", node.RoleHub, node.Link{})
+		depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub"), Channels: depotChannels, Token: "depot"})
+		tablet := f.add("tablet", node.RoleTablet, node.Link{Upstreams: buildURLs("hub"), Channels: tabletChannels, Token: "tablet"})
+		hub.edit("order", "crew-1")
+		waitUntilQuiescent()
+		depot.SetOnline(false)
+		for _, channel := range []string{"crew-2", "crew-3", "crew-1"} {
+			depot.edit("order", channel)
+		}
+		tablet.edit("order", "crew-4")
+		tablet.edit("order", "crew-3")
+		waitUntilQuiescent()
+		depot.SetOnline(true)
+		equalMoveFixture{hub, depot}.requireChannels(t, "crew-3")
+	})
+}

@@ -5,8 +5,16 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
+
+func TestDeviceThatOnlyPullsGetsAMigratedDeletion(t *testing.T) {
+	knownbug.ExpectFailure(t, 15, "feed of the crew")
+	hub := newServerFixture(t, ProfileServer)
+	hub.apply(newStockEdit(t, nil, "2-t", "1-a"))
+	requireEqual(t, "feed of the crew", getIDs(scanAll(t, hub.db.WithAccess(buildAccess("crew")), "")), []string{"a"})
+}
 
 func TestStockResolutionHasOneResultAcrossARestart(t *testing.T) {
 	hub := newServerFixture(t, ProfileServer)
