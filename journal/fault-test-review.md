@@ -37,7 +37,6 @@ For each easing it asked whether [the new routing](../docs/dropping.md) or anoth
 
 - `releaseLostMoves` in `test/faults` is needed, but wider than the rule. After any server's lost disk it releases a record that is 6 s old, even if a depot is about to deliver its move.
   That can hide a stall such as [bug 965](bug-965-correction-stalls-after-a-pull.md). Counting from the repair was tried in three runs, which had no such record, so it is untested and was not kept.
-- Bugs 15 and 310 lost their expected-failure tests. 310 now has a test that requires the wrong answer.
 - `make simulate` runs no `-shards` seeds.
 
 ## After 036981dd
