@@ -14,3 +14,6 @@ Renewals, password checks and questions about history skip a server whose last n
 **Cost.** One goroutine for each outgoing session of a server. A depot leaves an upstream whose token was replaced until the new one is installed; that upstream answers 503 anyway once it knows.
 
 **Tests.** `TestRevocationEndsTheIdleSessionsOfADepotWithThatHub`, `TestRevocationEndsTheIdleSessionsOfAHubWithThatPeer`.
+
+A tester model found that this also stopped renewals behind the only hub, which serves without a token, once its unused credential was revoked.
+An upstream's name is now stored only if it states a credential, which is also when a session is refused. `revoked_only_hub_ends_renewals.py` passes; that case has no Go test.

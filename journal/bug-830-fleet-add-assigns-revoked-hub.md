@@ -7,6 +7,6 @@
 **Cause.** The command took every hub of `fleet.json`, which only grows.
 
 **Fix.** It asks the hub which credentials are revoked, omits those hubs, and refuses a revoked server in the column `upstream`. The answer is noted in `fleet.json` instead of removing the server, so a new credential brings it back.
-`fleet renew-certificates` contacts no hub, and skips the servers that the last `fleet add` has found revoked.
+`fleet renew-certificates` contacts no hub, and renews every server. The first version skipped those noted as revoked, and a tester model showed that this omitted a reinstated depot.
 
 **Test.** `TestFleetAddOmitsARevokedHub`.

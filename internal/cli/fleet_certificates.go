@@ -29,9 +29,6 @@ func (f *fleetDirectory) issueCertificate(server *fleetServer) error {
 
 func (f *fleetDirectory) renewCertificates() error {
 	for index := range f.Servers {
-		if f.isRevoked(f.Servers[index].Name) {
-			continue
-		}
 		if err := f.renewCertificate(&f.Servers[index]); err != nil {
 			return err
 		}

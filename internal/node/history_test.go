@@ -341,3 +341,16 @@ func TestDepotWithoutATokenLeavesMergesToTheHubs(t *testing.T) {
 		f.depot.requireOrder("order", 1, "map[due:30 result:15]")
 	})
 }
+
+func TestNodeWithTheRoleOfAHubSyncsWithADepotsCredential(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
+		f := newFleet(t)
+		f.grants["depot"] = store.Access{Name: "depot", Read: crewChannels, WriteAll: true, Tier: store.TierDepot}
+		hub := f.add("hub", node.RoleHub, node.Link{})
+		client := f.add("depot", node.RoleHub, node.Link{Upstreams: buildURLs("hub"), Token: "depot", Manual: true})
+		setPolicy(t, historyPolicy, hub, client)
+		hub.edit("order", "crew")
+		client.sync()
+		client.requireGenerations("order", 1)
+	})
+}

@@ -76,13 +76,13 @@ func (o *sessionObserver) checkServer(records *store.Database, server serverIden
 			err = auth.CheckNotRevoked(records, string(previousName))
 		}
 	}
-	if name := cmp.Or(server.credential.Name, server.name); (err == nil || !o.isPeer) && name != string(previousName) {
+	if name := cmp.Or(server.credential.Name, server.name); (o.isPeer && err == nil || !o.isPeer && server.isStated) && name != string(previousName) {
 		_ = records.PutMetadataLazily(store.MetadataEntry{Key: key, Value: []byte(name)}) // A hub on a full disk must sync.
 	}
 	return err
 }
 
-// isServerRevoked judges a server by the name that it last had, because only a session states one.
+// isServerRevoked judges a server by the name that checkServer last judged, because only a session states one.
 func (n *Node) isServerRevoked(serverURL string) bool {
 	records, err := n.store.Database(authDatabase)
 	if err != nil {

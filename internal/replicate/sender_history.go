@@ -84,6 +84,8 @@ func (h *historySender) handlePosition(m *protocol.HistoryPosition) error {
 	case !h.isStarted && h.isBetweenHubs():
 		h.isStarted, h.position = true, m.Through
 		return nil
+	case !h.isStarted && h.peer.Role == "hub":
+		return nil // The peer has the role of a hub, but not its credential, and gets no records.
 	case !h.isUnanswered || m.Through != h.position:
 		return newUnexpectedError(m)
 	}

@@ -28,13 +28,13 @@ func TestFleetAddOmitsARevokedHub(t *testing.T) {
 	if settings := readFile("tablet-1", "coppice.toml"); strings.Contains(settings, "localhost:1") || !strings.Contains(settings, "localhost:2") {
 		t.Errorf("expected only hub-2 among the upstreams in:\n%s", settings)
 	}
-	certificate := readFile("hub-1", "certificate.pem")
-	runCLI(t, 0, "", "fleet", "renew-certificates", directory)
-	if readFile("hub-1", "certificate.pem") != certificate {
-		t.Error("the revoked hub has a new certificate")
-	}
 
 	runOnNode(t, hub, 0, "credential", "issue", "hub-1", "--role", "hub")
+	certificate := readFile("hub-1", "certificate.pem")
+	runCLI(t, 0, "", "fleet", "renew-certificates", directory)
+	if readFile("hub-1", "certificate.pem") == certificate {
+		t.Error("the reinstated hub has no new certificate")
+	}
 	addTablet(0, "tablet-2", "")
 	expectText(t, readFile("tablet-2", "coppice.toml"), "localhost:1")
 }
