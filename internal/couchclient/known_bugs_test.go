@@ -3,7 +3,9 @@ package couchclient_test
 import (
 	"bytes"
 	"compress/gzip"
+	"context"
 	"crypto/md5"
+	"errors"
 	"io"
 	"mime"
 	"mime/multipart"
@@ -15,6 +17,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/portmere/coppice/internal/couchclient"
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/revtree"
@@ -146,6 +149,16 @@ func TestPullReadsAFeedWhoseFullPageExceedsTheResponseLimit(t *testing.T) {
 		}
 		return true
 	})
-	f.replicate()
+	// The first failed session ends the test, because each retry parses the limit again.
+	ctx, cancel := context.WithCancelCause(t.Context())
+	defer cancel(nil)
+	options := f.buildOptions()
+	options.OnProgress = func(statistics couchclient.Statistics) {
+		if statistics.LastError != "" {
+			cancel(errors.New(statistics.LastError))
+		}
+	}
+	_, err := couchclient.Replicate(ctx, options)
+	require.NoError(t, err)
 	f.requireConverged()
 }

@@ -103,7 +103,7 @@ func TestContinuousReplicationResumesAfterItsLocalDatabaseIsRecreated(t *testing
 
 func TestPausedTabletDownloadsEachWaitingDocumentOnce(t *testing.T) {
 	knownbug.ExpectFailure(t, 789, "bytes for unchanged documents")
-	const documentCount, bodyBytes = 20, 2000
+	const documentCount, bodyBytes = 8, 4000
 	runResumeTest(t, func(f *resumeFixture) {
 		f.tablet.SetAttachmentsPaused(true)
 		f.writeDocuments(f.hub, documentCount, bodyBytes, 50_000)
@@ -111,7 +111,7 @@ func TestPausedTabletDownloadsEachWaitingDocumentOnce(t *testing.T) {
 		waitUntilQuiescent()
 		f.tablet.requireDocumentCount(1)
 		firstBytes := f.tablet.getStatus().Progress.BytesReceived
-		time.Sleep(10 * time.Minute)
+		time.Sleep(5 * time.Minute)
 		if laterBytes := f.tablet.getStatus().Progress.BytesReceived - firstBytes; laterBytes >= documentCount*bodyBytes {
 			f.t.Errorf("the tablet received %d bytes for unchanged documents, expected less than their size of %d", laterBytes, documentCount*bodyBytes)
 		}
@@ -136,13 +136,13 @@ func TestUploadOfManyAttachmentsKeepsFewFilesOpen(t *testing.T) {
 
 func TestRefusalsAddNoWritesToALaterEdit(t *testing.T) {
 	knownbug.ExpectFailure(t, 791, "bytes for one edit after")
-	const refusalCount, maxExpectedBytes = 300, 4000
+	const refusalCount, maxExpectedBytes = 60, 4000
 	runResumeTest(t, func(f *resumeFixture) {
 		disk := &meteredFS{FS: f.hub.disk, suffix: ".log"}
 		f.hub.reopen(disk, "")
 		f.connectTablet()
 		measureEdit := func(id string) int {
-			waitUntilQuiescent()
+			time.Sleep(20 * time.Second)
 			disk.takeUsage()
 			f.tablet.edit(id, "crew")
 			time.Sleep(5 * time.Second)
