@@ -128,7 +128,7 @@ func ListRoutes() []Route {
 		{post, "/{db}/_sync", admin, bind((*syncHandler).postSync), requireExisting},
 		{get, "/{db}/_attachment", database, bind((*syncHandler).serveAttachment), requireReady},
 		{post, "/{db}/_rollback_report", database, bind((*credentialHandler).postRollback), requireExisting},
-		{put, "/{db}/_retained", admin, bind((*syncHandler).putRetention), requireReady},
+		{put, "/{db}/_retained", database, bind((*syncHandler).putRetention), requireReady},
 		{get, "/{db}/_pins", admin, bind((*syncHandler).listPins), requireExisting},
 		{put, "/{db}/_pins/{id}", admin, bind((*syncHandler).setPin), requireExisting},
 		{remove, "/{db}/_pins/{id}", admin, bind((*syncHandler).setPin), requireExisting},

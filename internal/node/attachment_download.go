@@ -239,11 +239,15 @@ func (l *link) sendAttachmentRequest(ctx context.Context, serverURL string, quer
 }
 
 func (l *link) sendDatabaseRequest(ctx context.Context, method, serverURL, endpoint string, query url.Values) (*http.Response, error) {
+	return l.sendDatabaseContent(ctx, method, serverURL, endpoint, query, nil)
+}
+
+func (l *link) sendDatabaseContent(ctx context.Context, method, serverURL, endpoint string, query url.Values, body io.Reader) (*http.Response, error) {
 	baseURL, header, err := remote.SplitCredentials(serverURL, buildTokenHeader(l.getToken()))
 	if err != nil {
 		return nil, err
 	}
-	request, err := http.NewRequestWithContext(l.bindAuthority(ctx), method, baseURL+"/"+remote.EscapeSegment(l.getRemoteName())+"/"+endpoint+"?"+query.Encode(), nil)
+	request, err := http.NewRequestWithContext(l.bindAuthority(ctx), method, baseURL+"/"+remote.EscapeSegment(l.getRemoteName())+"/"+endpoint+"?"+query.Encode(), body)
 	if err != nil {
 		return nil, err
 	}
@@ -270,7 +274,7 @@ func (n *Node) ServeAttachment(ctx context.Context, w http.ResponseWriter, query
 	if errors.Join(shaError, lengthError, offsetError) != nil || len(sha) != 32 || offset < 0 || offset > length || length > blob.MaxLength {
 		return fmt.Errorf("%w: expected `id`, `sha256` in 64 hexadecimal digits, `length` up to %d and `offset` up to `length`", ErrInvalidRequest, blob.MaxLength)
 	}
-	if query.Get("forward") == "false" && n.areAttachmentsPaused.Load() { // Only a hub asks so.
+	if query.Get("forward") == "false" && n.areAttachmentsPaused.Load() { // Only a server asks so.
 		return fmt.Errorf("%w: %w", store.ErrNotDownloaded, ErrAttachmentsPaused)
 	}
 	id, attachment := query.Get("id"), revtree.Attachment{SHA256: [32]byte(sha), Length: length}

@@ -38,7 +38,7 @@ func (f *shardFollower) runConversion() {
 	var historyPosition uint64
 	// excludedIDs has the documents that every report since sequence has excluded. A busy gateway always excludes some.
 	var excludedIDs []string
-	isCovered := false
+	isCovered, hasCopiedRetentions := false, false
 	for notify.Sleep(n.supervisor.Lifetime(), conversionPollInterval) && n.GetShardMap().AwaitsFormerHub(n.options.Name) {
 		database, err := n.store.Database(f.link.Database)
 		if err != nil {
@@ -53,6 +53,14 @@ func (f *shardFollower) runConversion() {
 			}
 			excludedIDs = slices.DeleteFunc(excludedIDs, func(id string) bool { return store.IsPendingRecordID(id) || replicas.Covers(id, *sequence) })
 			excludedIDs = f.omitIncompleteDocuments(database, excludedIDs)
+		}
+		if isCovered && !hasCopiedRetentions {
+			if err := n.copyFormerHubRetentions(n.supervisor.Lifetime(), database); err != nil {
+				n.logger.Warn("cannot copy the retained attachments to the shards; retrying", "error", err)
+				notify.Sleep(n.supervisor.Lifetime(), retentionRetryBackoff.Min)
+				continue
+			}
+			hasCopiedRetentions = true
 		}
 		if isCovered && len(excludedIDs) == 0 {
 			f.reportConversion()

@@ -82,24 +82,45 @@ func (n *Node) copyLocalRecords(ctx context.Context, database *store.Database, t
 }
 
 func (n *Node) copyReplicaRetentions(ctx context.Context, database *store.Database, target shard.Hub) error {
-	handle, query := database.WithAccess(store.FullAccess), "?database="+url.QueryEscape(database.Name())
-	for afterKey := []byte(nil); ; {
-		page, err := handle.ListRetentions(afterKey)
-		if err != nil || len(page) == 0 {
-			return err
+	return database.VisitRetentionPages(func(page []store.Retention) error {
+		return n.sendRetentions(ctx, database, target, database.Name(), page)
+	})
+}
+
+// copyFormerHubRetentions sends each retention of the unsharded database to both replicas of its shard.
+func (n *Node) copyFormerHubRetentions(ctx context.Context, database *store.Database) error {
+	shardMap := n.GetShardMap()
+	return database.VisitRetentionPages(func(page []store.Retention) error {
+		pages := map[shard.Shard][]store.Retention{}
+		for _, retention := range page {
+			s := shardMap.FindShard(retention.DecodeDocumentID())
+			pages[s] = append(pages[s], retention)
 		}
-		var missing ReplicaState
-		if err := n.sendReplicaState(ctx, database, target, ReplicaState{Retentions: page}, &missing); err != nil {
-			return err
-		}
-		for _, retention := range missing.Retentions {
-			path := fmt.Sprintf("%s%s&key=%s&time=%d", ReplicaRetentionPath, query, hex.EncodeToString(retention.Key), retention.Seconds)
-			if err := n.uploadRetention(ctx, database, target, path, retention); err != nil {
-				return err
+		for s, retentions := range pages {
+			for _, hub := range shardMap.ListReplicas(s, n.options.Region) {
+				if err := n.sendRetentions(ctx, database, hub, s.QualifyName(database.Name()), retentions); err != nil {
+					return err
+				}
 			}
 		}
-		afterKey = page[len(page)-1].Key
+		return nil
+	})
+}
+
+// sendRetentions copies page from database to the replica replicaName on target.
+func (n *Node) sendRetentions(ctx context.Context, database *store.Database, target shard.Hub, replicaName string, page []store.Retention) error {
+	query := "?database=" + url.QueryEscape(replicaName)
+	var missing ReplicaState
+	if err := n.callHub(ctx, target, http.MethodPost, ReplicaStatePath+query, ReplicaState{Retentions: page}, &missing); err != nil {
+		return err
 	}
+	for _, retention := range missing.Retentions {
+		path := fmt.Sprintf("%s%s&key=%s&time=%d", ReplicaRetentionPath, query, hex.EncodeToString(retention.Key), retention.Seconds)
+		if err := n.uploadRetention(ctx, database, target, path, retention); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (n *Node) uploadRetention(ctx context.Context, database *store.Database, target shard.Hub, path string, retention store.Retention) error {

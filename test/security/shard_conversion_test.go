@@ -13,6 +13,7 @@ import (
 	"github.com/portmere/coppice/internal/httpapi"
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/shard"
+	"github.com/portmere/coppice/internal/store/layout"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -33,6 +34,7 @@ func TestTwoHubsBecomeGatewaysWhileTabletsSync(t *testing.T) {
 		revisions[id] = f.putDocument(f.hub1, id, "", "created", "crew-1", "crew-2")
 	}
 	f.expectDocuments(revisions, f.tablet1, f.tablet2)
+	require.NoError(t, f.putRetention(f.hub1.Client(), layout.RetainedPrefix, "order-7"))
 	var refusedIDs []string
 	for index := range 6 {
 		id := fmt.Sprint("refused-", index)
@@ -91,6 +93,9 @@ func TestTwoHubsBecomeGatewaysWhileTabletsSync(t *testing.T) {
 		}
 	}
 
+	for _, hub := range f.hubs {
+		f.expectRetention(hub.Client(), "order-7")
+	}
 	f.expectDocuments(stopWriters(), f.hubs[0], f.hub1, f.hub2)
 	f.expectDocuments(revisions, f.hubs[1], f.tablet1)
 	_, err := f.newClient(f.hubs[1], client.Options{Token: f.readToken(f.tablet1)}).GetWinner(t.Context(), databaseName, "order-0")
