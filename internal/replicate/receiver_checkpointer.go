@@ -47,7 +47,11 @@ func (c *checkpointer) finishPull() {
 
 // convertDocument returns false if the reply has nothing to merge.
 func (c *checkpointer) convertDocument(document *protocol.Document) (store.Incoming, bool) {
-	if isWithheld := document.Kind == protocol.KindAbsent || document.Kind == protocol.KindRemoval; isWithheld && c.isClient && c.deferred[document.ID].code != "" {
+	isWithheld := c.isClient && (document.Kind == protocol.KindAbsent || document.Kind == protocol.KindRemoval)
+	if isWithheld {
+		c.database.NoteWithheldDocument(document.ID)
+	}
+	if isWithheld && c.deferred[document.ID].code != "" {
 		// The document leaves the checkpoint unmerged. It may be in a channel that the server sends again later.
 		c.restrictPositions(c.cursors)
 	}

@@ -129,6 +129,9 @@ func (t *transaction) isOwnBlob(c *change, sha [32]byte) (bool, error) {
 func (h *Handle) ServeOnDemand(ctx context.Context, request AttachmentRequest, mayForward bool) (*blob.Reader, error) {
 	d, id, sha := h.database, request.ID, request.Attachment.SHA256
 	defer d.blobs.Protect(sha)()
+	if content, err := h.openSuppliedContent(id, sha); !errors.Is(err, ErrNotFound) {
+		return content, err
+	}
 	scope := h.read
 	if request.Channel != "" {
 		scope = layout.NewChannelSet([]string{request.Channel}, false).Intersect(h.read)

@@ -245,6 +245,8 @@ func (h *Handle) ServeAttachment(peer, id string, sha [32]byte) (*blob.Reader, e
 		content, err := h.OpenAttachment(id, sha) // Content with RequiresProof gets no lease.
 		if errors.Is(err, ErrNotFound) && h.readsHidden {
 			return d.openRetainedBlob(id, sha)
+		} else if errors.Is(err, ErrNotFound) {
+			return h.openSuppliedContent(id, sha)
 		}
 		return d.watchDamage(sha, content, err)
 	} else if err != nil {

@@ -26,6 +26,8 @@ type lostAttachmentSet struct {
 	added        *notify.Latch
 	// recheckCounts holds the documents whose missing content an upstream may have by now. Each new reason increments the count.
 	recheckCounts map[string]int
+	// withheldIDs holds the candidates for which an upstream has sent no state, so that no merge requests their content.
+	withheldIDs map[string]bool
 	// replicaLoss is set by AnnounceReplicaLoss.
 	replicaLoss atomic.Pointer[notify.Latch]
 }
@@ -40,6 +42,25 @@ func (s *lostAttachmentSet) addCandidate(id string) {
 	if s.reportCounts[id] == 1 {
 		s.announceAdditionLocked()
 	}
+}
+
+// markWithheld does nothing unless id is a candidate.
+func (s *lostAttachmentSet) markWithheld(id string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.reportCounts[id] == 0 || s.withheldIDs[id] {
+		return
+	} else if s.withheldIDs == nil {
+		s.withheldIDs = map[string]bool{}
+	}
+	s.withheldIDs[strings.Clone(id)] = true
+	s.announceAdditionLocked()
+}
+
+func (s *lostAttachmentSet) listWithheld() []string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Sorted(maps.Keys(s.withheldIDs))
 }
 
 func (s *lostAttachmentSet) addRecheck(id string) {
@@ -89,6 +110,7 @@ func (s *lostAttachmentSet) removeCandidate(id string, reportCount int) {
 	defer s.mutex.Unlock()
 	if s.reportCounts[id] == reportCount {
 		delete(s.reportCounts, id)
+		delete(s.withheldIDs, id)
 	}
 }
 

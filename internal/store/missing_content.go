@@ -324,7 +324,7 @@ func (d *Database) RecoverMissingContent(ctx context.Context) error {
 		}
 	}
 	d.refetches.lost.removeRechecks(rechecks)
-	return err
+	return cmp.Or(err, d.recoverWithheldContent(ctx))
 }
 
 // RequestMissingContentFromAll also asks the upstreams that follow one with a missing marker. It reports whether any content

@@ -6,7 +6,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -149,7 +148,6 @@ func TestTombstoneDoesNotWaitForARefusedAncestor(t *testing.T) {
 
 // A sender whose copy is damaged requests the content under the document's id.
 func TestSenderCanFetchTheAttachmentOfItsPendingRecord(t *testing.T) {
-	knownbug.ExpectFailure(t, 643, "document not found")
 	hub := newHub(t)
 	hub.put("a", "1", "crew")
 	sender, edit := hub.db.WithAccess(Access{Name: "tablet", ReadAll: true, Write: []string{"other"}}), newStockEdit(t, []string{"crew"}, "1-b")
@@ -159,4 +157,6 @@ func TestSenderCanFetchTheAttachmentOfItsPendingRecord(t *testing.T) {
 	content, err := sender.ServeAttachment("session", "a", edit.Attachments[0].SHA256)
 	require.NoError(t, err)
 	require.NoError(t, content.Close())
+	_, err = hub.db.WithAccess(Access{Name: "other", ReadAll: true}).ServeAttachment("session", "a", edit.Attachments[0].SHA256)
+	require.ErrorIs(t, err, ErrNotFound)
 }

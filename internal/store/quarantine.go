@@ -132,6 +132,8 @@ type pendingPush struct {
 	Transfer []byte       `json:"transfer,omitempty"`
 	Bodies   []StagedBody `json:"bodies,omitempty"`
 	Edits    []Edit       `json:"edits,omitempty"`
+	// SuppliedBlobs has the SHA-256 of the content that the last sender has sent. Each receiver replaces it.
+	SuppliedBlobs [][32]byte `json:"supplied,omitempty"`
 	// blobs lists the content that the senders have supplied, or may read.
 	blobs []revtree.Attachment
 }

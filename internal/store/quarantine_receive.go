@@ -149,6 +149,7 @@ func (h *Handle) holdPush(record *PendingRecord, push *pendingPush) error {
 			return err
 		}
 	}
+	push.SuppliedBlobs = h.listSuppliedBlobs(record, push)
 	if err := h.database.storeRecord(record, push); err != nil {
 		return err
 	}
