@@ -12,7 +12,7 @@ CI had refused this work three times. 036981dd has all of it, unchanged.
 ## CI
 
 `make test` now runs every package after a failure, and spreads three slow ones over processes with `go test -exec`, which links each binary once.
-Under the race detector `internal/store` took 127 s instead of 842. A whole run with an empty build cache took 1,242 s on a shared machine, against 1,521 s.
+Under the race detector `internal/store` took 127 and 158 s instead of 842. Two whole runs on a shared machine took 1,242 and 1,720 s, so the aim of 20 minutes is missed. The second, of 5da2e75c, passed.
 
 The first run, of dca8a411, failed twice. One seed showed bug 773. One test issued a token while its hub, since bug 882, answered 503; the test now issues both first.
 
