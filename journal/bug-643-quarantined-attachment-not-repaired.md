@@ -7,3 +7,5 @@ pending record, and here it answers with a removal. Reads of the photo fail with
 
 **Open.** A fix must serve a record's content to its sender, and request content after a removal. A record may also hold content that a former reader has only referred to,
 so serving it needs an access rule. `TestSenderCanFetchTheAttachmentOfItsPendingRecord` is expected to fail, and covers the first part.
+
+**One attempt,** 70abca9c, is in history only. Its test failed once with a continuous link, for an unknown reason.

@@ -12,4 +12,4 @@
 
 **Left.** The command does not see a bucket that only the other hub has, if that hub's directory has been moved.
 
-**Test.** `TestConversionRefusesAHubWithABucket`.
+**Tests.** `TestConversionRefusesAHubWithABucket`. `TestConversionAcceptsAHubWithABucket` is expected to fail.

@@ -12,7 +12,7 @@ CI had refused this work three times. 036981dd has all of it, unchanged.
 ## CI
 
 `make test` now runs every package after a failure, and spreads three slow ones over processes with `go test -exec`, which links each binary once.
-Under the race detector `internal/store` took 127 s instead of 842. A whole run with an empty build cache took 1,242 s on a shared machine, against 1,521 s.
+Under the race detector `internal/store` took 127 and 158 s instead of 842. Two whole runs on a shared machine took 1,242 and 1,720 s, so the aim of 20 minutes is missed. The second, of 5da2e75c, passed.
 
 The first run, of dca8a411, failed twice. One seed showed bug 773. One test issued a token while its hub, since bug 882, answered 503; the test now issues both first.
 
@@ -32,7 +32,12 @@ adapted copies of two pass, one is bug 813 and one bug 856. The others are known
 ## Testers
 
 Three tester models had the core, the clients and the operator's tools, and reported 26 finds, some of them twice. Two more tried the fixes, and reported 11.
-Eight of those came from the fixes, and two of them lost edits (bugs 764 and 772). So a fix without a tester is not known to be safe.
+Eight of those came from the fixes, and two of them lost edits (bugs 764 and 772). A third found three faults in the fix of bugs 856 and 857, which was therefore left out. So a fix without a tester is not known to be safe.
 
-No tester has run the fixes of bugs 766, 767, 771, 773, 795, 801 to 811, 822 to 826, 832, 855, 877, 878, 881, 884 to 886, 889, 900 to 908, 910 to 915, 932, 933, 935 to 939, 950, 951, 965, 632 and 693,
-nor the second versions of 763 to 765, 772, 821 and 830.
+No tester has run the fixes of bugs 766, 767, 771, 773, 801 to 811, 822 to 826, 832, 855, 877, 878, 881, 884 to 886, 889, 900 to 908, 910 to 915, 932, 933, 935 to 939, 950, 951, 632 and 693.
+For 795, 965 and the second versions of 763 to 765, 772, 821 and 830, a tester only repeated the existing scripts.
+
+## An open cause of CI failures
+
+The run of a44d501c failed in `TestLargeRequestsShareOneMemoryBudget` only. `sendHeader` gives the test's stalled connection one minute of real time, and the test sends three other large requests before it uses that connection again.
+The test took 137 s; the host was taking 57% of the machine's processor time, and most packages took twice as long as in the run before. The deadline should start anew with each operation. That is not done yet.
