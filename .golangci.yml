@@ -14,6 +14,7 @@ linters:
     - durationcheck
     - errname
     - errorlint
+    - forbidigo
     - gocheckcompilerdirectives
     - gocritic
     - makezero
@@ -160,6 +161,10 @@ linters:
             - pkg: net
             - pkg: os
             - pkg: time
+    forbidigo:
+      forbid:
+        - pattern: ^synctest\.Test$
+          msg: use bubbletest.Run, because the race detector crashes in a bubble on several processors
     govet:
       enable: [nilness, unusedwrite]
     errcheck:

@@ -7,13 +7,13 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/go-json-experiment/json"
 
 	"github.com/portmere/coppice/internal/auth/statement"
 	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/bubbletest"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -109,7 +109,7 @@ func TestHubIgnoresStatementsThatNoTrustedIdentitySigned(t *testing.T) {
 }
 
 func TestRevocationCoversAConcurrentCredentialWithALaterTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		issuer := openAuthenticator(t, Options{})
 		revoker := copyNode(t, issuer, RoleHub)
 		require.NoError(t, revoker.Revoke("tablet-1", true))
@@ -149,7 +149,7 @@ func TestDepotHoldsNoPasswordHashOfAnAdmin(t *testing.T) {
 }
 
 func TestNewFleetIgnoresReplayedStatementsOfItsHubsFormerFleet(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		seed := generateSecret()
 		former := openAuthenticator(t, Options{IdentitySeed: seed})
 		token := issueToken(t, former, "tablet-1")

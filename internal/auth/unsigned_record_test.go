@@ -8,6 +8,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/bubbletest"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -29,7 +30,7 @@ func writeUnsignedUser(t *testing.T, hub *Authenticator, name string, isAdmin bo
 }
 
 func TestRenamedHubSupersedesAVersionThatWasLostBeforeItsUpgrade(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		// A node with the role of a depot signs nothing, like a hub of release 0.4.0.
 		channels, hub := []string{"a", "b"}, openAuthenticator(t, Options{Role: RoleDepot})
 		writeUnsignedUser(t, hub, "clerk", false, channels[:1])
@@ -52,7 +53,7 @@ func TestRenamedHubSupersedesAVersionThatWasLostBeforeItsUpgrade(t *testing.T) {
 }
 
 func TestUpgradedHubKeepsAUserChangeOfItsEarlierPeer(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		channels, peer := []string{"a", "b"}, openAuthenticator(t, Options{Role: RoleDepot})
 		writeUnsignedUser(t, peer, "clerk", false, channels[:1])
 		upgraded := copyNode(t, peer, RoleHub)
@@ -69,7 +70,7 @@ func TestUpgradedHubKeepsAUserChangeOfItsEarlierPeer(t *testing.T) {
 }
 
 func TestUpgradeTakesThePasswordHashOfAnAdminFromDepots(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		earlier := openAuthenticator(t, Options{Role: RoleDepot})
 		writeUnsignedUser(t, earlier, "clerk", true, nil)
 		depot, upgraded := copyNode(t, earlier, RoleDepot), copyNode(t, earlier, RoleHub)

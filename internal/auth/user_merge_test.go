@@ -4,9 +4,9 @@ import (
 	"errors"
 	"reflect"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/portmere/coppice/test/bubbletest"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -86,7 +86,7 @@ func TestConcurrentChangeOfAUserRestoresNoAccess(t *testing.T) {
 		"an older hub's password first": {[]userChange{{password: newPassword, channels: ab, isOlderHub: true}, {hubIndex: 1, channels: a}}, "", nil},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubbletest.Run(t, func(t *testing.T) {
 				first := openAuthenticator(t, Options{})
 				userChange{password: oldPassword, channels: ab}.applyTo(t, first)
 				hubs := []*Authenticator{first, copyNode(t, first, RoleHub)}
@@ -118,7 +118,7 @@ func TestChangeOnARestoredHubRestoresNoAccess(t *testing.T) {
 		{{isRemoval: true}, {channels: a}},
 		{{channels: a}, {channels: abc}, {password: oldPassword, channels: a}},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubbletest.Run(t, func(t *testing.T) {
 			hub := openAuthenticator(t, Options{})
 			userChange{password: oldPassword, channels: ab}.applyTo(t, hub)
 			restored := copyNode(t, hub, RoleHub)
@@ -148,7 +148,7 @@ func TestConflictOfOlderHubsChangesOnlyByAProvenWithdrawal(t *testing.T) {
 		{userChange{channels: ab}, userChange{password: newPassword, channels: abc}, newPassword},
 		{userChange{password: newPassword, channels: ab}, userChange{channels: abc}, ""},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubbletest.Run(t, func(t *testing.T) {
 			hub := openAuthenticator(t, Options{})
 			userChange{password: oldPassword, channels: a}.applyTo(t, hub)
 			other := copyNode(t, hub, RoleHub)

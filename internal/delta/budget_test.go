@@ -3,12 +3,13 @@ package delta
 import (
 	"bytes"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/portmere/coppice/test/bubbletest"
 )
 
 func TestFailingSearchesUseUpTheBudget(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		budget := NewBudget()
 		source := append(bytes.Repeat([]byte("a"), 500_000), bytes.Repeat([]byte("b"), 300)...)
 		valid := patch{copies: []patchCopy{{text: []byte("{"), length: 300, anchor: computeAnchor(source[500_000:]) & 0xffff}}, lastText: []byte("}")}

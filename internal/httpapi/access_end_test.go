@@ -17,6 +17,7 @@ import (
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/bubbletest"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -121,12 +122,11 @@ func (f *accessFixture) serveRoutes(t *testing.T, routes []Route, end accessEnd,
 	requests.Wait()
 }
 
+// forEachAccessEnd is not parallel, because in a race build its bubbles would limit the other tests to one processor.
 func forEachAccessEnd(t *testing.T, test func(*testing.T, *accessFixture, []Route, accessEnd)) {
-	t.Parallel()
 	for _, end := range accessEnds {
 		t.Run(end.name, func(t *testing.T) {
-			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
+			bubbletest.Run(t, func(t *testing.T) {
 				routes := slices.DeleteFunc(ListRoutes(), func(route Route) bool {
 					return route.Permission == PermissionPublic && route.Pattern != auth.StatementsPath || route.Permission == PermissionAdmin && !end.isAdmin
 				})

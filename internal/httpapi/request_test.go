@@ -91,13 +91,30 @@ func TestCompressedRequests(t *testing.T) {
 		check("reason", fmt.Sprintf("The decompressed request body exceeds the limit of %d bytes.", MaxQueryRequestBytes))
 }
 
+// timeoutConn gives each Read and Write testTimeout, however long the test takes between them.
+type timeoutConn struct{ net.Conn }
+
+func (c timeoutConn) Read(buffer []byte) (int, error) {
+	if err := c.SetReadDeadline(time.Now().Add(testTimeout)); err != nil {
+		return 0, err
+	}
+	return c.Conn.Read(buffer)
+}
+
+func (c timeoutConn) Write(data []byte) (int, error) {
+	if err := c.SetWriteDeadline(time.Now().Add(testTimeout)); err != nil {
+		return 0, err
+	}
+	return c.Conn.Write(data)
+}
+
 // sendHeader sends a request without its body.
 func (s *testServer) sendHeader(requestLine string, contentLength int64) net.Conn {
 	s.t.Helper()
 	connection, err := new(net.Dialer).DialContext(s.t.Context(), "tcp", strings.TrimPrefix(s.url, "http://"))
 	require.NoError(s.t, err)
 	s.t.Cleanup(func() { _ = connection.Close() })
-	require.NoError(s.t, connection.SetDeadline(time.Now().Add(testTimeout)))
+	connection = timeoutConn{connection}
 	credentials := base64.StdEncoding.EncodeToString([]byte(testAdminUser + ":" + testAdminPassword))
 	_, err = fmt.Fprintf(connection, "%s HTTP/1.1\r\nHost: test\r\nAuthorization: Basic %s\r\nContent-Length: %d\r\n\r\n", requestLine, credentials, contentLength)
 	require.NoError(s.t, err)
@@ -121,7 +138,8 @@ func TestOversizedRequestIsRefusedBeforeItsBody(t *testing.T) {
 
 func TestLargeRequestsShareOneMemoryBudget(t *testing.T) {
 	t.Parallel()
-	s := openTestServer(t, t.TempDir(), Options{RequestMemoryBytes: 1 << 20})
+	// The stalled request must outlast the other requests, so it must not reach the stall timeout.
+	s := openTestServer(t, t.TempDir(), Options{RequestMemoryBytes: 1 << 20, StallTimeout: time.Hour})
 	s.expect(201, "PUT", "/db", "")
 	large := `{"text":"` + strings.Repeat("x", 2<<20) + `"}`
 	s.put("/db/alone", large)
@@ -131,7 +149,8 @@ func TestLargeRequestsShareOneMemoryBudget(t *testing.T) {
 	stalled := s.sendHeader("PUT /db/stalled", int64(len(large)))
 	_, err := io.WriteString(stalled, large[:len(large)-1])
 	require.NoError(t, err)
-	require.WaitUntil(t, "the stalled request holds the budget", func() bool { return budget.usedBytes.Load() > budget.limitBytes })
+	// A reservation that is still growing could be refused in place of the next request's.
+	require.WaitUntil(t, "the stalled request holds its whole body", func() bool { return budget.usedBytes.Load()+unbudgetedBytes >= int64(len(large)) })
 	s.expect(503, "PUT", "/db/refused", compressText(t, large), "Content-Encoding", "gzip")
 	s.expect(503, "POST", "/db/_bulk_docs", compressText(t, `{"docs":[`+large+`]}`), "Content-Encoding", "gzip")
 	s.put("/db/small", `{}`)
@@ -155,8 +174,8 @@ func TestBulkLimitAppliesToEachDocument(t *testing.T) {
 	s.expect(201, "POST", "/db/_bulk_docs", manyDocuments, "Content-Encoding", "gzip").check("9.ok", "true")
 }
 
+// The short stall timeout also applies to the ordinary requests, so the test does not compete with the parallel ones.
 func TestStalledClientsAreDisconnected(t *testing.T) {
-	t.Parallel()
 	directory := t.TempDir()
 	s := openTestServer(t, directory, Options{})
 	s.expect(201, "PUT", "/db", "")

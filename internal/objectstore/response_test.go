@@ -8,11 +8,11 @@ import (
 	"os"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/notify"
+	"github.com/portmere/coppice/test/bubbletest"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -111,7 +111,7 @@ func TestBufferedUploadWaitsWhileTheServerAnswers(t *testing.T) {
 		{bufferingTransport{putDuration: time.Hour}, os.ErrDeadlineExceeded, 7 * time.Minute},
 		{bufferingTransport{isSilent: true}, os.ErrDeadlineExceeded, defaultStallTimeout},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubbletest.Run(t, func(t *testing.T) {
 			c, err := newClient(Options{Endpoint: "http://bucket.invalid", Bucket: "photos", AccessKey: "access", SecretKey: "secret"}, &test.transport)
 			require.NoError(t, err)
 			content, startTime := strings.Repeat("photo", 600_000), time.Now()

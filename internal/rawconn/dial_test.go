@@ -7,8 +7,9 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/portmere/coppice/test/bubbletest"
 )
 
 func TestRedialUsesTheFirstConnectionAndClosesTheOther(t *testing.T) {
@@ -22,7 +23,7 @@ func TestRedialUsesTheFirstConnectionAndClosesTheOther(t *testing.T) {
 		"slow link": {2 * roundTrip, 2 * roundTrip, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubbletest.Run(t, func(t *testing.T) {
 				var attemptCount, closedCount atomic.Int32
 				startTime := time.Now()
 				conn, err := dialWithRedial(t.Context(), func(context.Context) (net.Conn, error) {
@@ -48,7 +49,7 @@ func TestRedialUsesTheFirstConnectionAndClosesTheOther(t *testing.T) {
 }
 
 func TestRedialReturnsARefusalAtOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		refusal, startTime := errors.New("refused"), time.Now()
 		_, err := dialWithRedial(t.Context(), func(context.Context) (net.Conn, error) { return nil, refusal })
 		if !errors.Is(err, refusal) || time.Since(startTime) != 0 {

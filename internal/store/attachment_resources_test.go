@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,7 +17,7 @@ import (
 )
 
 func TestCloseWaitsForAnAbandonedFsync(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		fs := vfs.NewMem()
 		f := openFixture(t, Options{FS: fs})
 		created, err := fs.Create("photo", vfs.WriteCategoryUnspecified)
@@ -34,7 +33,7 @@ func TestCloseWaitsForAnAbandonedFsync(t *testing.T) {
 }
 
 func TestCloneSparesTheObjectsOfAStoppedOriginal(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		server, fs := new(objecttest.Server), vfs.NewCrashableMem()
 		original := openObjectFixture(t, fs, server, 1)
 		original.putAttachments("a", "a", "content")
@@ -50,7 +49,7 @@ func TestCloneSparesTheObjectsOfAStoppedOriginal(t *testing.T) {
 
 // checkCloneOfALostOriginal starts a snapshot at clonePath. Its original runs for runDuration after the snapshot, and then loses the bucket.
 func checkCloneOfALostOriginal(t *testing.T, runDuration time.Duration, clonePath string) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		server, fs := new(objecttest.Server), vfs.NewCrashableMem()
 		original := openObjectFixture(t, fs, server, 1)
 		original.putAttachments("a", "a", "content")
@@ -97,7 +96,7 @@ func TestCloneOfANodeThatRanOnIsANewUploader(t *testing.T) {
 
 // Nothing distinguishes this clone from the original after a crash, but no peer or backup holds its removal.
 func TestCloneInTheSameLocationSparesAnOriginalThatIsCutOff(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		server, fs := new(objecttest.Server), vfs.NewCrashableMem()
 		openObjectFixture(t, fs, server, 1).putAttachments("a", "a", "content")
 		clone := openObjectFixture(t, fs.CrashClone(vfs.CrashCloneCfg{}), server, 1)

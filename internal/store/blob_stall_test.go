@@ -5,12 +5,12 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/portmere/coppice/test/bubbletest"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -57,7 +57,7 @@ func TestAttachmentWriteEndsIfAnyOperationStalls(t *testing.T) {
 }
 
 func TestRestoreOutlastsASlowFsyncOfAnAttachment(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		f := newFixture(t)
 		edit := newEdit("order", noParent, "body")
 		edit.Attachments = append(edit.Attachments, f.putBlob("photo", "content"))

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/portmere/coppice/internal/blob"
+	"github.com/portmere/coppice/test/bubbletest"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -46,7 +47,7 @@ func TestClosedStoreDoesNotRemoveAnIncomingFile(t *testing.T) {
 }
 
 func TestClosedStoreDoesNotReplaceAStoredBlob(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		var syncGate chan struct{}
 		f := openFixture(t, Options{FS: errorfs.Wrap(vfs.NewCrashableMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpFileSync && strings.Contains(op.Path, "incoming/") && syncGate != nil {

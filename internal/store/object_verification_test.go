@@ -8,19 +8,19 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/portmere/coppice/internal/blob"
+	"github.com/portmere/coppice/test/bubbletest"
 	"github.com/portmere/coppice/test/objecttest"
 	"github.com/portmere/coppice/test/require"
 )
 
 func TestUploadThatTheServerDiscardsIsNotStored(t *testing.T) {
 	for _, fault := range []objecttest.Fault{objecttest.FaultDiscardedWrites, objecttest.FaultFixedResponse} {
-		synctest.Test(t, func(t *testing.T) {
+		bubbletest.Run(t, func(t *testing.T) {
 			server, f := new(objecttest.Server), openFixture(t, Options{FS: vfs.NewCrashableMem()})
 			attachment := f.putAttachments("a", "a", "content")[0]
 			f.options.Objects = server
@@ -38,7 +38,7 @@ func TestUploadThatTheServerDiscardsIsNotStored(t *testing.T) {
 }
 
 func TestFixedResponseIsAnOutageAndNoDamage(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		server := new(objecttest.Server)
 		f := openObjectFixture(t, vfs.NewCrashableMem(), server, 1)
 		attachment := f.putAttachments("a", "a", "content")[0]
@@ -128,7 +128,7 @@ func TestRestoreIntoAWrongBucketHoldsItsObjectsAtTheStart(t *testing.T) {
 }
 
 func TestCloneOfARunningNodeWaitsForTheOriginalsHold(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		server, fs := new(objecttest.Server), vfs.NewCrashableMem()
 		original := openObjectFixture(t, fs, server, 1)
 		attachment := original.putAttachments("a", "a", "content")[0]

@@ -6,13 +6,13 @@ import (
 	"io"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/test/bubbletest"
 	"github.com/portmere/coppice/test/objecttest"
 	"github.com/portmere/coppice/test/require"
 )
@@ -55,7 +55,7 @@ func (f *fixture) countObjectsWithoutPeer() int {
 }
 
 func TestObjectOutlivesItsLastReferenceByTheRetention(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		f := openFixture(t, Options{FS: vfs.NewCrashableMem(), Objects: new(objecttest.Server), ObjectRetention: time.Hour})
 		kept := f.putAttachments("kept", "a", "first")[0]
 		f.putAttachments("duplicate", "a", "first")
@@ -119,7 +119,7 @@ func TestUnreadableHoldStopsCollection(t *testing.T) {
 }
 
 func TestFailedUploadIsNotAcknowledgedAndLeavesNoObject(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		server := new(objecttest.Server)
 		f := openObjectFixture(t, vfs.NewCrashableMem(), server, 1)
 		attachment := f.putAttachments("a", "a", "content")[0]

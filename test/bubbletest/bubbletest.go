@@ -14,5 +14,5 @@ import (
 func Run(t *testing.T, test func(*testing.T)) {
 	t.Helper()
 	defer limitProcessors()()
-	synctest.Test(t, test)
+	synctest.Test(t, test) //nolint:forbidigo // This is the replacement.
 }

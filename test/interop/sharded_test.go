@@ -28,7 +28,7 @@ type shardedProxy struct {
 	// regionIndex selects the region whose two hubs take the requests in turn.
 	regionIndex atomic.Int64
 	// serverURL answers the paths that name no database.
-	serverURL string
+	serverURL atomic.Pointer[string]
 }
 
 func (p *shardedProxy) startHubs(name string) ([]*cluster.Node, error) {
@@ -57,7 +57,7 @@ func (p *shardedProxy) getHubs(name string) ([]*cluster.Node, error) {
 
 func (p *shardedProxy) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	name, rest, _ := strings.Cut(request.URL.Path[1:], "/")
-	targetURL := p.serverURL
+	targetURL := *p.serverURL.Load()
 	if name != "" && name[0] != '_' {
 		hubs, err := p.getHubs(name)
 		if err != nil {
@@ -82,7 +82,8 @@ func (p *shardedProxy) ServeHTTP(writer http.ResponseWriter, request *http.Reque
 
 func startShardedServer(t *testing.T) (*server, *shardedProxy) {
 	t.Helper()
-	proxy := &shardedProxy{t: t, serverURL: coppice.url}
+	proxy := &shardedProxy{t: t}
+	proxy.serverURL.Store(&coppice.url)
 	listener := httptest.NewServer(proxy)
 	t.Cleanup(func() {
 		listener.CloseClientConnections()
@@ -108,7 +109,7 @@ func TestConsoleResolutionOnShardedHubs(t *testing.T) {
 	s, proxy := startShardedServer(t)
 	hubs, err := proxy.getHubs("orders")
 	require.NoError(t, err)
-	proxy.serverURL = hubs[0].URL()
+	proxy.serverURL.Store(new(hubs[0].URL()))
 	runJavaScriptTests(t, s, "console_resolution.test.js")
 }
 

@@ -4,8 +4,9 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/portmere/coppice/test/bubbletest"
 )
 
 func buildDatagram() packet {
@@ -32,7 +33,7 @@ func sendDatagrams(profile Profile, count int, interval time.Duration) (arrivals
 }
 
 func TestBurstIsPacedDelayedAndTruncatedByTheQueue(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		arrivals := sendDatagrams(Profile{RoundTrip: 300 * time.Millisecond, MegabitsPerSecond: 1}, 100, 0)
 		if len(arrivals) != 83 {
 			t.Fatalf("%d packets arrived, expected the 83 of one second", len(arrivals))
@@ -46,7 +47,7 @@ func TestBurstIsPacedDelayedAndTruncatedByTheQueue(t *testing.T) {
 }
 
 func TestLinkLosesTheConfiguredFraction(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		profile := Profile{RoundTrip: 300 * time.Millisecond, MegabitsPerSecond: 1, LossFraction: 0.02}
 		if lostCount := 20_000 - len(sendDatagrams(profile, 20_000, 12*time.Millisecond)); lostCount < 340 || lostCount > 460 {
 			t.Errorf("%d of 20,000 packets were lost, expected 340 to 460", lostCount)

@@ -7,12 +7,13 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/portmere/coppice/test/bubbletest"
 	"github.com/portmere/coppice/test/require"
 )
 
 // synctest fails a test that deadlocks or leaves a goroutine.
 func TestPipeDeliversWhatWasWrittenBeforeClose(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		client, server := newBufferedPipe()
 		expected := make([]byte, pipeChunkBytes*pipeChunkCount)
 		_, _ = rand.NewChaCha8([32]byte{}).Read(expected)
@@ -28,7 +29,7 @@ func TestPipeDeliversWhatWasWrittenBeforeClose(t *testing.T) {
 }
 
 func TestClosingAFullPipeFailsItsWriter(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		client, server := newBufferedPipe()
 		writeError := make(chan error)
 		go func() {

@@ -3,7 +3,6 @@ package devices
 import (
 	"log/slog"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -12,6 +11,7 @@ import (
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/bubbletest"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -60,7 +60,7 @@ func (s *Session) recordContinuousContact(isCaughtUp bool) {
 }
 
 func TestTimesOfAConnectedDeviceSurviveACrash(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		const tolerance = 15 * time.Second
 		fs, startTime := vfs.NewCrashableMem(), time.Now()
 		database, r := openDatabase(t, fs), startRegistry(t)
@@ -96,7 +96,7 @@ func TestTimesOfAConnectedDeviceSurviveACrash(t *testing.T) {
 }
 
 func TestLastContactOfASilentDeviceDoesNotAdvance(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		database, r, startTime := openDatabase(t, vfs.NewMem()), startRegistry(t), time.Now()
 		session := r.Connect(database, "silent", "tablet", "")
 		defer session.Disconnect()
@@ -111,7 +111,7 @@ func TestLastContactOfASilentDeviceDoesNotAdvance(t *testing.T) {
 }
 
 func TestDisconnectedDeviceCountsRefusalsButNoPendingUploads(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		database, r := openDatabase(t, vfs.NewMem()), startRegistry(t)
 		session := r.Connect(database, "tablet", "tablet", "")
 		deferred := []replicate.Deferral{{ID: "photo", Code: protocol.ReasonAttachmentsPaused}, {ID: "foreign", Reason: "forbidden"}}

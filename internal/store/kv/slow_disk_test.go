@@ -2,12 +2,13 @@ package kv
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/portmere/coppice/test/bubbletest"
 )
 
 func TestDiskIsSlowUntilAFastFsyncOrTheExpiry(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		var p pipeline
 		requireDuration := func(state string, expected time.Duration) {
 			t.Helper()
