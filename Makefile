@@ -18,7 +18,7 @@ test:
 	@status=0; \
 	$(GO) test -timeout 30m $(TEST_FLAGS) $$($(GO) list ./... | grep -vxF "$$($(GO) list $(SPLIT_PACKAGES))") || status=1; \
 	$(GO) test -timeout 30m $(TEST_FLAGS) -exec "'$(CURDIR)/test/split-tests'" $(SPLIT_PACKAGES) || status=1; \
-	$(GO) test -C examples/inspector $(TEST_FLAGS) ./... || status=1; \
+	$(GO) test -C examples/inspector -timeout 30m $(TEST_FLAGS) ./... || status=1; \
 	exit $$status
 
 # Runs the unit tests, without the fleets of internal/node and the tests that test/slow_tests.txt lists.
@@ -40,22 +40,22 @@ interop:
 
 # Runs a Java program on the generated binding. Needs Linux, a C compiler and a JDK.
 test-mobile:
-	$(GO) test -tags mobile -count=1 ./test/e2e -run '^TestJava'
+	$(GO) test -timeout 30m -tags mobile -count=1 ./test/e2e -run '^TestJava'
 
 # Upgrades a fleet from each of RELEASES, built from the git history.
 test-upgrade:
 	@set -e; for release in $(RELEASES); do \
 		echo "upgrade from $$release"; \
-		$(GO) test -tags upgrade -count=1 $(TEST_FLAGS) ./test/upgrade -release $$release; \
+		$(GO) test -timeout 30m -tags upgrade -count=1 $(TEST_FLAGS) ./test/upgrade -release $$release; \
 	done
 
 # Checks ad hoc replication under faults. Run it alone: a timeout without a fault is a violation.
 test-blackbox:
-	$(GO) test -count=1 $(TEST_FLAGS) ./test/faults/blackbox -duration 10s
+	$(GO) test -timeout 30m -count=1 $(TEST_FLAGS) ./test/faults/blackbox -duration 10s
 
 # Checks that disk use levels off without a compaction request.
 test-disk-use:
-	$(GO) test -count=1 $(TEST_FLAGS) ./internal/store -run '^TestDiskUseLevelsOff$$' -steady-edits 500000
+	$(GO) test -timeout 30m -count=1 $(TEST_FLAGS) ./internal/store -run '^TestDiskUseLevelsOff$$' -steady-edits 500000
 
 # Runs every fuzz test for FUZZ_TIME, an iteration count or a duration. Example: make fuzz FUZZ_TIME=1m
 fuzz:

@@ -26,6 +26,10 @@ func TestWriteWithAQuorumSurvivesTheLossOfItsHub(t *testing.T) {
 	t.Parallel()
 	c, fleet := addFleet(t, 2, 1, 1)
 	require.NoError(t, c.Start(t.Context()))
+	// The wait for a quorum has a timeout, which must not include the first connection of each link.
+	probe := newDocument("probe")
+	extendDocument(t, probe, fleet.Tablets[0], "", 1)
+	waitUntilConverged(t, []*cluster.TrackedDocument{probe}, c.Nodes()...)
 	const body = `{"channels":["crew-1","depot-1"],"_attachments":{"photo":{"data":"aGk="}}`
 	writers := map[string]*cluster.Node{"hub": fleet.Hubs[0], "depot": fleet.Depots[0], "tablet": fleet.Tablets[0]}
 	expectStatus := func(expected, status int, subject string) {
