@@ -37,7 +37,7 @@ Eight of those came from the fixes, and two of them lost edits (bugs 764 and 772
 No tester has run the fixes of bugs 766, 767, 771, 773, 801 to 811, 822 to 826, 832, 855, 877, 878, 881, 884 to 886, 889, 900 to 908, 910 to 915, 932, 933, 935 to 939, 950, 951, 632 and 693.
 For 795, 965 and the second versions of 763 to 765, 772, 821 and 830, a tester only repeated the existing scripts.
 
-## An open cause of CI failures
+## A timeout in the test of the memory budget
 
-The run of a44d501c failed in `TestLargeRequestsShareOneMemoryBudget` only. `sendHeader` gives the test's stalled connection one minute of real time, and the test sends three other large requests before it uses that connection again.
-The test took 137 s; the host was taking 57% of the machine's processor time, and most packages took twice as long as in the run before. The deadline should start anew with each operation. That is not done yet.
+The run of a44d501c failed in `TestLargeRequestsShareOneMemoryBudget` only, which took 137 s while the host was taking 57% of the machine's processor time.
+Its stalled connection had one minute for the whole test. [intermittent-test-failures.md](intermittent-test-failures.md) has the fix, and the search for other causes.
