@@ -54,9 +54,17 @@ func (m *member) readWinner(id string) (members map[string]any, liveCount int) {
 func (m *member) setMember(id, name string, value any) {
 	m.fleet.t.Helper()
 	members, written := map[string]any{"channels": []string{"crew"}}, store.Edit{ID: id, Channels: []string{"crew"}}
-	if leaves := m.listLeaves(id); len(leaves) > 0 {
-		members, _ = m.readWinner(id)
-		written.Parent = leaves[0]
+	// One view gives both the parent and its members, because a sync may change the winner between two.
+	err := m.getHandle().View(id, func(d *store.Document) error {
+		winner, err := d.LoadLeaf(d.State.Winner())
+		if err != nil {
+			return err
+		}
+		members, written.Parent = nil, winner.ID
+		return json.Unmarshal(winner.Body, &members)
+	})
+	if !errors.Is(err, store.ErrNotFound) {
+		require.NoError(m.fleet.t, err)
 	}
 	members[name] = value
 	written.Body, _ = json.Marshal(members, json.Deterministic(true))
