@@ -27,14 +27,17 @@ const (
 	FaultSlowDisk Fault = "slow-disk"
 	// FaultStarve lets the process run for starvedRunTime of each starvedPeriod.
 	FaultStarve Fault = "starve"
+	// FaultThrottle lets it run for throttledRunTime of each throttledPeriod.
+	FaultThrottle Fault = "throttle"
 )
 
 const (
-	slowFsyncDelay                = 2 * time.Second
-	starvedRunTime, starvedPeriod = 5 * time.Millisecond, 100 * time.Millisecond
+	slowFsyncDelay                    = 2 * time.Second
+	starvedRunTime, starvedPeriod     = 5 * time.Millisecond, 100 * time.Millisecond
+	throttledRunTime, throttledPeriod = 10 * time.Millisecond, 20 * time.Millisecond
 )
 
-var allFaults = []Fault{FaultKill, FaultPause, FaultSlowDisk, FaultStarve}
+var allFaults = []Fault{FaultKill, FaultPause, FaultSlowDisk, FaultStarve, FaultThrottle}
 
 func (f *Fault) String() string { return string(*f) }
 
@@ -61,22 +64,29 @@ func (f Fault) Inject(ctx context.Context, process *cluster.Node) (repair func()
 		return process.Resume, process.Pause()
 	case FaultSlowDisk:
 		return delayFsyncs(ctx, process)
+	case FaultThrottle:
+		return limitRunTime(ctx, process, throttledRunTime, throttledPeriod), nil
 	}
+	return limitRunTime(ctx, process, starvedRunTime, starvedPeriod), nil
+}
+
+// limitRunTime pauses process except for runTime of each period.
+func limitRunTime(ctx context.Context, process *cluster.Node, runTime, period time.Duration) (repair func() error) {
 	starving, stop := context.WithCancel(ctx)
 	var cycles errgroup.Group
 	cycles.Go(func() (err error) {
 		for err == nil && starving.Err() == nil {
 			err = process.Pause()
-			time.Sleep(starvedPeriod - starvedRunTime)
+			time.Sleep(period - runTime)
 			err = errors.Join(err, process.Resume())
-			time.Sleep(starvedRunTime)
+			time.Sleep(runTime)
 		}
 		return err
 	})
 	return func() error {
 		stop()
 		return cycles.Wait()
-	}, nil
+	}
 }
 
 func delayFsyncs(ctx context.Context, process *cluster.Node) (repair func() error, _ error) {

@@ -69,6 +69,7 @@ var scenarios = []scenario{
 	{"paused-hub", "one hub is paused from halfway", func(s *settings) { s.hubFailure = string(harness.FaultPause) }},
 	{"slow-disk", "each fsync of one hub takes 2 s from halfway; needs strace", func(s *settings) { s.hubFailure = string(harness.FaultSlowDisk) }},
 	{"starved-hub", "one hub runs for 5 ms of every 100 from halfway", func(s *settings) { s.hubFailure = string(harness.FaultStarve) }},
+	{"throttled-hub", "one hub runs for 10 ms of every 20 from halfway", func(s *settings) { s.hubFailure = string(harness.FaultThrottle) }},
 	{"silent-hub", "one hub's link drops every packet from halfway", func(s *settings) { s.hubFailure = silentFailure }},
 	{"depots", "tablets sync with their depots", func(s *settings) { s.storm.IsThroughDepot = true }},
 	{"large", "four 50,000-document first syncs and six stalled links as well", func(s *settings) {
