@@ -289,5 +289,6 @@ func buildTokenHeader(token string) http.Header {
 }
 
 func (n *Node) buildSessionOptions(handle *store.Handle) replicate.Options {
-	return replicate.Options{Handle: handle, Name: n.options.Name, Role: string(n.options.Role)}
+	checkReady := func() error { return n.CheckReady(handle.Database().Name()) }
+	return replicate.Options{Handle: handle, Name: n.options.Name, Role: string(n.options.Role), CheckReady: checkReady}
 }

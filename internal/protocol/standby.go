@@ -19,9 +19,11 @@ const (
 	StandbyAlert
 	// StandbyPromoted ends the server's standby messages.
 	StandbyPromoted
+	// StandbyLoad answers a StandbyPing in a session between hubs.
+	StandbyLoad
 )
 
-// Standby is the only message of a connection that a client keeps to a second hub.
+// Standby is the only message of a connection that a client keeps to a second hub. Hubs also poll each other's load with it.
 type Standby struct {
 	Kind StandbyKind
 	// IsSlow is that of Heartbeat. IsPeerLate tells that the hub PeerName does not acknowledge this one's changes in time.
@@ -31,6 +33,8 @@ type Standby struct {
 	// PeerName and Channels belong to StandbyOpen. They are the server and the RequestedChannels of the client's session.
 	PeerName string
 	Channels []string
+	// QueueLength belongs to StandbyLoad, and counts the catch-ups that wait for a processor. There, IsSlow also covers a hub that is not ready.
+	QueueLength uint64
 }
 
 // StartsStandby tells whether firstByte of a stream starts a Standby frame, which is never compressed.
@@ -44,5 +48,8 @@ func (m *Standby) transcode(c *codec) {
 	if m.Kind == StandbyOpen {
 		c.transcodeText(&m.PeerName)
 		c.transcodeChannels(&m.Channels)
+	}
+	if m.Kind == StandbyLoad {
+		c.transcodeVarint(&m.QueueLength)
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/portmere/coppice/internal/delta"
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/replicate/scheduler"
+	"github.com/portmere/coppice/internal/store"
 )
 
 const (
@@ -68,6 +69,7 @@ type Engine struct {
 	hints                                     hintRegistry
 	translations                              translationRegistry
 	standbys                                  standbyRegistry
+	balancer                                  balancer
 	checkpointWriters                         checkpointWriters
 	deltaEncoders                             sync.Pool
 	largeFrames, arrivingFrames               *semaphore.Weighted
@@ -103,6 +105,7 @@ func NewEngine(tuning Tuning) *Engine {
 		tuning:               tuning,
 		hints:                hintRegistry{byDatabase: make(map[string]*sourceList)},
 		standbys:             standbyRegistry{peers: make(map[peerKey]*peerState), credentialCounts: make(map[credentialKey]int)},
+		balancer:             balancer{groups: make(map[*store.Database]*sessionGroup)},
 		checkpointWriters:    checkpointWriters{byKey: make(map[checkpointWriterKey][]*checkpointWriter)},
 		scheduler:            scheduler.New(max(scheduler.MinSlotCount, runtime.GOMAXPROCS(0)-1), tuning.CountIdleProcessors),
 		largeFrames:          semaphore.NewWeighted(largeFrameBudget),

@@ -116,7 +116,7 @@ func (c *Client) recordOutcome(dial dialResult, result Result, err error) {
 	c.hasOnlyLocalFailures = c.hasOnlyLocalFailures && remote.IsLocalFailure(dial.err)
 	if result.hasSettled || hasProgressed(result, err) {
 		c.dialer.timeoutCount = 0
-	} else if errors.Is(err, ErrStalled) && !result.wasStandby {
+	} else if errors.Is(err, ErrStalled) && !result.wasStandby && !errors.Is(err, errRedirected) {
 		c.dialer.timeoutCount++
 	}
 	response, isResponse := errors.AsType[*remote.StatusError](err)
@@ -125,6 +125,8 @@ func (c *Client) recordOutcome(dial dialResult, result Result, err error) {
 		c.dialer.deferrals[dial.serverIndex] = deferral{err, time.Now().Add(delay + backoff.GenerateJitter(c.Random, delay))}
 	}
 	switch {
+	case errors.Is(err, errRedirected):
+		c.repeatCount = 1 // The other server may refuse the session.
 	case err == nil, dial.err != nil, isResponse, result.hasSettled, result.needsOtherServer(), errors.As(err, new(*peerCloseError)):
 		c.repeatCount = 0
 	case hasProgressed(result, err):

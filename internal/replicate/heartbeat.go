@@ -74,6 +74,8 @@ type heartbeater struct {
 	writeTime, frameTime, requestTime time.Time
 	// requestedInterval, unless 0, goes into a heartbeat that is due at once.
 	requestedInterval time.Duration
+	// hasChangedFlags also makes a heartbeat due at once.
+	hasChangedFlags bool
 	// announcedWindow is the last Heartbeat.ReconnectMilliseconds.
 	announcedWindow time.Duration
 	// setFlags completes a server's heartbeat. It is nil if the peer takes no flags.
@@ -95,7 +97,7 @@ func (h *heartbeater) update(change func()) {
 }
 
 func (h *heartbeater) computeDueTime() time.Time {
-	if h.requestedInterval > 0 {
+	if h.requestedInterval > 0 || h.hasChangedFlags {
 		return h.writeTime
 	}
 	due := h.writeTime.Add(h.computeInterval())
@@ -135,7 +137,7 @@ func (h *heartbeater) takeDueHeartbeat(window time.Duration) *protocol.Heartbeat
 	if h.setFlags != nil {
 		h.setFlags(heartbeat)
 	}
-	h.requestedInterval = 0
+	h.requestedInterval, h.hasChangedFlags = 0, false
 	if h.isServer && window > minBackoff {
 		h.announcedWindow, heartbeat.ReconnectMilliseconds = window, uint64(window.Milliseconds())
 	}
@@ -180,7 +182,7 @@ func (s *session) negotiateHeartbeats() {
 	if h := &s.connection.heartbeater; !s.isClient {
 		h.update(func() {
 			h.heartbeatSchedule = heartbeatSchedule{interval: shortHeartbeatInterval, isServer: true}
-			if s.hasCapability(protocol.CapabilityVersion6) && !s.peer.Peer {
+			if s.takesHeartbeatFlags() {
 				h.setFlags = s.setHeartbeatFlags
 			}
 		})

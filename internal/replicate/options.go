@@ -29,6 +29,8 @@ type Options struct {
 	Uncompressed bool
 	// OffersStandby is that of a server's protocol.Heartbeat.
 	OffersStandby bool
+	// CheckReady, if not nil, returns an error while this node refuses the sessions of clients.
+	CheckReady func() error
 	// FirstBytes is the start of the stream, which Engine.AwaitSession has read.
 	FirstBytes []byte
 	// IsPromoted tells that the stream began as a standby.

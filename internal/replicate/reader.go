@@ -121,6 +121,8 @@ func (s *session) dispatch(ctx context.Context, message protocol.Message, isLarg
 	case *protocol.Heartbeat:
 		s.handleHeartbeat(m)
 		return nil
+	case *protocol.Standby:
+		return s.handleLoadMessage(m)
 	case *protocol.Offers, *protocol.Changes, *protocol.Attestations, *protocol.Documents, *protocol.Chunk, *protocol.History:
 		if s.local.Receives {
 			if err := s.passToReceiver(ctx, message); err != nil || !isLarge {

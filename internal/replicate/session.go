@@ -99,6 +99,7 @@ type session struct {
 	scannedEntryCount atomic.Int64
 	// slotWaitNanoseconds sums the time for which units of work have waited for the scheduler.
 	slotWaitNanoseconds atomic.Int64
+	load                sessionLoad
 	// offeredThrough bounds what the peer may acknowledge.
 	offeredThrough atomic.Uint64
 	// mergedSequence is that of the last automatic merge of an upload, and announcedSequence one that is durable and that the peer awaits.
@@ -189,9 +190,13 @@ func (s *session) schedule(ctx context.Context, work func() error) error {
 	}
 	requestTime := time.Now()
 	class, priority := s.computePriority(requestTime)
-	if err := s.engine.scheduler.Acquire(ctx, class, priority); err != nil {
+	s.load.waiterCount.Add(1)
+	err := s.engine.scheduler.Acquire(ctx, class, priority)
+	s.load.waiterCount.Add(-1)
+	if err != nil {
 		return err
 	}
+	s.load.isAdmitted.Store(true)
 	admissionTime := time.Now()
 	defer func() { s.engine.scheduler.ReleaseUnit(class, time.Since(admissionTime)) }()
 	s.slotWaitNanoseconds.Add(int64(admissionTime.Sub(requestTime)))

@@ -88,6 +88,7 @@ func (s *session) start(parent context.Context, conn net.Conn, onEnd func(Result
 	tasks := new(taskGroup)
 	tasks.ctx, tasks.cancel = context.WithCancelCause(parent)
 	stop := s.database.AfterClose(func() { tasks.cancel(store.ErrClosed) })
+	s.registerCatchUp()
 	sender, receiver := newSender(s), newReceiver(s)
 	tasks.startLoop(sender, s.senderWake)
 	tasks.startLoop(receiver, s.receiverWake)
@@ -97,6 +98,7 @@ func (s *session) start(parent context.Context, conn net.Conn, onEnd func(Result
 		}
 		s.selectDeliveries()
 		s.startFramePrefixes()
+		s.registerPeer()
 		close(s.established)
 		// The reader outlasts the catch-up, so it does not inherit the deep stack of the handshake.
 		tasks.startTask(s.readMessages)
@@ -109,6 +111,7 @@ func (s *session) start(parent context.Context, conn net.Conn, onEnd func(Result
 		err := s.explainIncompatibility(conn, context.Cause(tasks.ctx))
 		s.connection.close(s.describeEnd(parent, err))
 		tasks.running.Wait()
+		s.unregisterFromBalancer()
 		onEnd(s.buildResult(err))
 	})
 }

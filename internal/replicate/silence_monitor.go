@@ -15,7 +15,7 @@ import (
 type silenceMonitor struct {
 	// changed reports that a byte is due earlier, or more urgently, than getSilence has last returned.
 	changed chan struct{}
-	// heartbeats reports each heartbeat, writes each write, and suspicions each heartbeat of a slow server.
+	// heartbeats reports each heartbeat, writes each write, and suspicions each heartbeat of a server that is slow or redirects the client.
 	heartbeats, writes, suspicions chan struct{}
 	// standbyOffered is closed by the first Heartbeat.OffersStandby.
 	standbyOffered chan struct{}
@@ -143,7 +143,7 @@ func (m *silenceMonitor) recordMessage(message protocol.Message) {
 			m.reconnectWindow = time.Duration(min(heartbeat.ReconnectMilliseconds, uint64(maxReconnectWindow.Milliseconds()))) * time.Millisecond
 			m.heartbeatTime, m.heartbeat = time.Now(), *heartbeat
 			notify.Send(m.heartbeats)
-			if heartbeat.IsSlow {
+			if heartbeat.IsSlow || heartbeat.HasTimelyPeer {
 				notify.Send(m.suspicions)
 			}
 			if heartbeat.OffersStandby && !notify.IsClosed(m.standbyOffered) {

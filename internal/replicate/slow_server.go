@@ -10,7 +10,12 @@ import (
 
 func (s *session) setHeartbeatFlags(m *protocol.Heartbeat) {
 	m.IsSlow, m.OffersStandby = s.engine.isSlow(s.database), s.options.OffersStandby && m.IntervalSeconds > 0
-	m.HasTimelyPeer = m.IsSlow && s.engine.standbys.hasTimelyPeer(s.database)
+	m.HasTimelyPeer = s.load.redirectTime.Load() != nil && !s.load.isAdmitted.Load() || m.IsSlow && s.engine.hasAvailablePeer(s.database)
+}
+
+// takesHeartbeatFlags tells whether the client of the session reads the flags of a heartbeat. It needs the client's Hello.
+func (s *session) takesHeartbeatFlags() bool {
+	return s.hasCapability(protocol.CapabilityVersion6) && !s.peer.Peer
 }
 
 // announceSlowHandshake sends one heartbeat ahead of the Hello, which waits for the disk, as soon as
@@ -23,17 +28,14 @@ func (s *session) announceSlowHandshake() (stop func()) {
 		if isStopped.Load() {
 			return
 		}
-		if s.engine.isSlow(s.database) && s.engine.standbys.hasTimelyPeer(s.database) {
+		if s.engine.isSlow(s.database) && s.engine.hasAvailablePeer(s.database) {
 			_ = s.connection.writeAndFlush(&protocol.Heartbeat{IsSlow: true, HasTimelyPeer: true}) // The reader reports a failure.
 		} else {
 			time.AfterFunc(checkInterval, checkHealth)
 		}
 	}
-	timer := time.AfterFunc(checkInterval, checkHealth)
-	return func() {
-		isStopped.Store(true)
-		timer.Stop()
-	}
+	checkHealth()
+	return func() { isStopped.Store(true) }
 }
 
 func (r *standbyRegistry) hasTimelyPeer(database *store.Database) bool {

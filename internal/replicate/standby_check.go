@@ -22,6 +22,9 @@ const (
 	slowReason = "the server reports that it is slow"
 )
 
+// errRedirected ends a catch-up whose connection works, but whose server is slow or has a backlog.
+var errRedirected = fmt.Errorf("%w: the server reports that its peer is less loaded", errServerSilent)
+
 // compareServers follows a suspicion. It pings the session's server and the standby, and ends the session in favour
 // of a standby that answers if the server stays silent, or if only the server calls itself slow.
 func (w *watchdog) compareServers(ctx context.Context, current silence) error {
@@ -82,19 +85,23 @@ func (w *watchdog) compareServers(ctx context.Context, current silence) error {
 	return fmt.Errorf("%w: %s", errServerSilent, reason)
 }
 
-// leaveSlowServer ends a catch-up with a slow server that has a timely peer, if a server that the round has left connects.
-// It tries once in a round.
+// leaveSlowServer ends a catch-up that its server has redirected, if a server that the round has left connects.
+// It tries once in a round. A catch-up that has got past the queue stays, unless the server is slow.
 func (w *watchdog) leaveSlowServer(ctx context.Context, current silence) error {
 	c := w.client
-	if !current.heartbeat.HasTimelyPeer || c.hasAvoidedSlowServer || w.session.getProgress().hasSettled {
+	shouldStay := func() bool {
+		return w.session.getProgress().hasSettled || !current.heartbeat.IsSlow && w.session.hasAdvanced.Load()
+	}
+	if !current.heartbeat.HasTimelyPeer || c.hasAvoidedSlowServer || shouldStay() {
 		return nil
 	}
 	c.hasAvoidedSlowServer = true
 	for dial := range c.dialer.iterateResults(ctx, c.untried, probeDial, c.Wakeups) {
-		if dial.err == nil {
+		if dial.err == nil && !shouldStay() {
 			c.replacement = &dial
-			return fmt.Errorf("%w: %s", errServerSilent, slowReason)
+			return errRedirected
 		}
+		dial.close()
 	}
 	return nil
 }
