@@ -1,10 +1,24 @@
-# Bug 770: an automatic merge undoes a stock client's resolution
+# Bug 770: an automatic merge undid a stock client's resolution
 
-**Found** by a tester model. PouchDB's user deletes one leaf of a conflict, and syncs after a server has merged both. The rejected value stays in the only live leaf, and no conflict is listed.
+**Found** by a tester model. PouchDB's user deletes one leaf of a conflict, and syncs after a server has merged both. The rejected value stayed in the only live leaf, and no conflict was listed.
 
-**Cause.** The client's tombstone becomes a sibling of the merge's tombstone, and nothing looks at a document with one live leaf.
+**Cause.** The client's tombstone becomes a sibling of the merge or of its tombstone, and nothing looked at a document with one live leaf.
 
-**Open; no code was tried.** The likely fix merges the surviving parent's content into the winner, with the automatic merge as the base, and extends the client's tombstone to mark that as done.
-It needs the attachments of the survivor that the rejected side has removed, which a server may have freed, and a rule for several survivors.
+**Fix.** An unmarked tombstone on a parent of an automatic merge is a *rejection*, unless it deleted the document. A server writes the manual merge that `_resolve` would have written:
+a child of the surviving parent with that content, whose further parent is the rejection. The existing rules then merge it with later edits, or keep a conflict. Its id does not depend on the winner, so servers agree.
+A durable marker schedules the document, which is no listed conflict, again after a restart.
 
-**Test.** `TestStockResolutionPrevailsOverAConcurrentAutomaticMerge` is expected to fail.
+| Option | Verdict, by reasoning unless stated |
+|---|---|
+| Undo the rejected changes directly in the winner | Servers with different winners write different revisions, and a conflict with a later edit needs a second mechanism |
+| A live child of the tombstone, with the kept content | Its base is the rejected leaf, so it brings back a kept value that a later edit has reverted |
+| One of several survivors as the content | It undoes a change that the rejected leaf shares with another survivor. So all survivors are merged |
+| An earlier resolution of the rejected leaf counts as a survivor | Built first. A test showed that the second of two opposite rejections was then ignored |
+
+**Cost.** Servers retain the attachments that an automatic merge removes. A hub that lacks one all the same leaves it out of the resolution. It never takes the content of another document by its SHA-256.
+The resolution's members are in canonical order.
+
+**Left.** A client may edit a merged leaf and then delete that edit. So does one that has pulled the merge and prefers it, and the tree is the same. Only the leaves in its `_revs_diff` differ, and no server keeps those.
+
+**Tests.** `TestStockResolutionPrevailsOverAConcurrentAutomaticMerge`, `TestRejectionsKeepEveryOtherParentOfOneOrTwoMerges`, `TestRejectionAfterAnAutomaticMergeRestoresTheKeptLeaf`.
+`TestRejectionOfAnEditedLeafPrevailsOverAConcurrentAutomaticMerge` is expected to fail.

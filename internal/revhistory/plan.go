@@ -18,6 +18,8 @@ type Conditions struct {
 	HasDeleteConflict bool
 	// Deletions are the tombstones that left their authors no live leaf, and that no resolution has seen.
 	Deletions []revtree.RevisionID
+	// OverriddenDeletions are those that a resolution has seen.
+	OverriddenDeletions []revtree.RevisionID
 }
 
 // A Merge is the revisions of one automatic merge, which must be committed together.
@@ -28,6 +30,27 @@ type Merge struct {
 	// Tombstones has a child of each of Losers.
 	Losers     []revtree.RevisionID
 	Tombstones []revtree.Leaf
+}
+
+// AddTo adds the revisions of m to state. Their parents need not be leaves.
+func (m *Merge) AddTo(state *revtree.State, options revtree.Options) error {
+	err := addChild(state, m.Winner, m.Leaf, options)
+	for index := 0; index < len(m.Losers) && err == nil; index++ {
+		err = addChild(state, m.Losers[index], m.Tombstones[index], options)
+	}
+	return err
+}
+
+func addChild(state *revtree.State, parent revtree.RevisionID, leaf revtree.Leaf, options revtree.Options) error {
+	if parent.IsZero() || state.Leaf(parent) != nil {
+		return state.Edit(parent, leaf, options)
+	}
+	path := []revtree.RevisionID{leaf.ID, parent}
+	if ancestors := state.Path(parent); ancestors != nil {
+		path = append(path[:1], ancestors...)
+	}
+	_, err := state.AddPath(leaf, path, options)
+	return err
 }
 
 // PlanMerge merges into the winner every live loser that isEligible accepts and that merges with certainty,

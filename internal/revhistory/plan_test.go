@@ -9,7 +9,6 @@ import (
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/fieldmerge"
 	"github.com/portmere/coppice/internal/revtree"
-	"github.com/portmere/coppice/test/knownbug"
 )
 
 // forkReplicas returns two replicas with the revision base.
@@ -251,20 +250,6 @@ func TestDeletionThatHasSeenEveryEditEndsAnAutomaticMerge(t *testing.T) {
 				t.Errorf("%d live leaves, expected a deletion: %t", count, test.isDeleted)
 			}
 		})
-	}
-}
-
-func TestStockResolutionPrevailsOverAConcurrentAutomaticMerge(t *testing.T) {
-	knownbug.ExpectFailure(t, 770, "the rejected value is in the only live leaf")
-	hub, client := buildSharedConflict(t)
-	hub.writeRevisions(hub.planMerge())
-	kept, rejected := client.state.Leaves()[0], client.state.Leaves()[1].ID
-	client.writeRevisions(&Merge{Winner: rejected, Leaf: buildLeaf(t, rejected, true, `{}`)})
-	if hub.pullState(client); hub.planMerge() != nil {
-		hub.writeRevisions(hub.planMerge())
-	}
-	if body := string(hub.state.Winner().Body); hub.state.LiveLeafCount() == 1 && body != string(kept.Body) {
-		t.Errorf("the rejected value is in the only live leaf %s, expected %s", body, kept.Body)
 	}
 }
 

@@ -76,14 +76,7 @@ func (r *replica) editWinner(body string, attachments ...revtree.Attachment) rev
 // writeRevisions also takes an ordinary edit, as a merge without losers.
 func (r *replica) writeRevisions(merge *Merge) {
 	r.t.Helper()
-	r.commitChange(Provenance{Author: r.name, TimeMillis: 1}, func() error {
-		for index, loser := range merge.Losers {
-			if err := r.state.Edit(loser, merge.Tombstones[index], r.options); err != nil {
-				return err
-			}
-		}
-		return r.state.Edit(merge.Winner, merge.Leaf, r.options)
-	})
+	r.commitChange(Provenance{Author: r.name, TimeMillis: 1}, func() error { return merge.AddTo(r.state, r.options) })
 }
 
 func (r *replica) pullState(source *replica) {

@@ -92,7 +92,7 @@ func (t *transaction) replaceReference(c *change, sha [32]byte) {
 			return
 		}
 	}
-	if d.mayHaveOnDemandNodes() && !isMissing {
+	if !isMissing && (d.mayHaveOnDemandNodes() || hasAutomaticMerge(c.state)) {
 		t.batch.Set(d.space.BuildAttachmentKey(layout.RetainedPrefix, sha, c.id), binary.AppendUvarint(nil, uint64(time.Now().Unix())))
 	}
 }

@@ -78,7 +78,7 @@ func hasMergeCandidate(state *revtree.State) bool {
 
 // scheduleMergeOf follows the commit of c, which has history.
 func (d *Database) scheduleMergeOf(c *change) {
-	if !d.mergesAutomatically() || c.history.isAutomatic || !hasMergeCandidate(c.state) {
+	if !d.mergesAutomatically() || c.history.isAutomatic || !hasMergeCandidate(c.state) && !c.history.hasRejectionMarker {
 		return
 	}
 	var arrived []revtree.RevisionID
@@ -146,6 +146,9 @@ func (d *Database) MergeDueConflicts(ctx context.Context) (nextTime time.Time, _
 	}
 	if s.scannedPolicy != policy {
 		conflicts, err := d.WithAccess(FullAccess).ListConflicts("", "", 0)
+		if err == nil {
+			err = d.scheduleMarkedRejections()
+		}
 		if err != nil {
 			return retryTime, err
 		}
@@ -180,48 +183,86 @@ func (d *Database) MergeUploadedConflicts(ids []string) (lastSequence uint64) {
 func (d *Database) AppliedSequence() uint64 { return d.feed.appliedSequence.Load() }
 
 // mergeConflict commits the automatic merge of id and returns its sequence, or 0 if there is none. The routing stays as it is.
+// In the background, the resolutions that rejections stand for precede it.
 func (d *Database) mergeConflict(id string, access Access, isImmediate bool) (sequence uint64, _ error) {
-	var merged *change
-	err := d.update([]string{id}, new(durabilityPoint), func(t *transaction) error {
-		c := t.byID[id]
-		var recentLeaves map[revtree.RevisionID]time.Time
-		if !isImmediate {
-			recentLeaves = d.mergeSchedule.takeRecentLeaves(id)
+	for {
+		var merged *change
+		var plan *revhistory.Merge
+		err := d.update([]string{id}, new(durabilityPoint), func(t *transaction) (err error) {
+			if plan, err = t.planMerge(t.byID[id], access, isImmediate); plan == nil {
+				return err
+			}
+			merged = t.byID[id]
+			return t.applyMergePlan(merged, plan)
+		})
+		if err != nil || merged == nil {
+			return sequence, err
 		}
-		if !c.previous.IsVisible() || c.previous.Flags&layout.FlagConflicted == 0 || document.IsDesignID(id) || d.refetches.contains(id) {
-			return nil
+		// Each resolution extends a rejection, so the loop ends.
+		if sequence = merged.next.Sequence; revhistory.GetMergeKind(plan.Leaf.ID) != revhistory.ManualMerge {
+			return sequence, nil
 		}
-		if err := t.load(c); err != nil || c.history == nil || c.loadError != nil || isImmediate && c.state.LiveLeafCount() > maxImmediateLeafCount {
-			return err
-		}
-		isEligible := func(leaf *revtree.Leaf) bool { return recentLeaves[leaf.ID].IsZero() }
-		if !hasMergeCandidate(c.state) || !isEligible(c.state.Winner()) || !d.isServed(c.state.CurrentChannels()) || !access.buildRoutingAccess().MayEdit(c.state.Routing()) {
-			return nil
-		}
-		history, err := t.reader.loadHistory(id, c.state)
-		if errors.Is(err, ErrCorruption) {
-			return nil // The repair of the body is a change.
-		} else if err != nil {
-			return err
-		}
-		if plan := history.PlanMerge(history.conditions, isEligible); plan != nil {
-			merged = c
-			return t.applyMergePlan(c, plan)
-		}
-		return nil
-	})
-	if err != nil || merged == nil {
-		return 0, err
 	}
-	return merged.next.Sequence, nil
+}
+
+// planMerge returns the next step of mergeConflict, or nil.
+func (t *transaction) planMerge(c *change, access Access, isImmediate bool) (plan *revhistory.Merge, err error) {
+	d, isMarked := t.database, false
+	var recentLeaves map[revtree.RevisionID]time.Time
+	if !isImmediate {
+		recentLeaves = d.mergeSchedule.takeRecentLeaves(c.id)
+		if isMarked, err = t.reader.containsKey(d.buildRejectionMarkerKey(c.id)); err != nil {
+			return nil, err
+		}
+	}
+	isEligible := func(leaf *revtree.Leaf) bool { return recentLeaves[leaf.ID].IsZero() }
+	// The rest of a client's resolution or deletion may follow its tombstone. A recent one gets another attempt.
+	if isMarked && len(recentLeaves) > 0 {
+		if err := t.load(c); err != nil {
+			return nil, err
+		}
+		isMarked = !slices.ContainsFunc(c.state.Leaves(), func(leaf *revtree.Leaf) bool { return leaf.Deleted && !isEligible(leaf) })
+	}
+	history, isLoaded, err := t.loadMergeHistory(c, access, isMarked, isImmediate, isEligible)
+	if isLoaded && isMarked {
+		plan, err = t.planResolution(c, history)
+	}
+	if err != nil || plan != nil {
+		return plan, err
+	} else if isMarked {
+		t.batch.Delete(d.buildRejectionMarkerKey(c.id))
+	}
+	if !isLoaded || !hasMergeCandidate(c.state) || !isEligible(c.state.Winner()) {
+		return nil, nil
+	}
+	return history.PlanMerge(history.conditions, isEligible), nil
+}
+
+// loadMergeHistory loads nothing if c has no work that this node may do now. isMarked tells that its rejection marker is due.
+func (t *transaction) loadMergeHistory(
+	c *change, access Access, isMarked, isImmediate bool, isEligible func(*revtree.Leaf) bool,
+) (history documentHistory, isLoaded bool, err error) {
+	d := t.database
+	if !c.previous.IsVisible() || c.previous.Flags&layout.FlagConflicted == 0 && !isMarked || document.IsDesignID(c.id) || d.refetches.contains(c.id) {
+		return history, false, nil
+	}
+	if err := t.load(c); err != nil || c.history == nil || c.loadError != nil || isImmediate && c.state.LiveLeafCount() > maxImmediateLeafCount {
+		return history, false, err
+	}
+	hasWork := isMarked || hasMergeCandidate(c.state) && isEligible(c.state.Winner())
+	if !hasWork || !d.isServed(c.state.CurrentChannels()) || !access.buildRoutingAccess().MayEdit(c.state.Routing()) {
+		return history, false, nil
+	}
+	if history, err = t.reader.loadHistory(c.id, c.state); errors.Is(err, ErrCorruption) {
+		return history, false, nil // The repair of the body is a change.
+	}
+	return history, err == nil, err
 }
 
 func (t *transaction) applyMergePlan(c *change, plan *revhistory.Merge) error {
-	options := t.buildOptions(c, nil)
-	err := c.state.Edit(plan.Winner, plan.Leaf, options)
-	for index := 0; index < len(plan.Losers) && err == nil; index++ {
-		err = c.state.Edit(plan.Losers[index], plan.Tombstones[index], options)
-		c.history.noteWrite("", plan.Tombstones[index].ID, plan.Losers[index])
+	err := plan.AddTo(c.state, t.buildOptions(c, nil))
+	for index, loser := range plan.Losers {
+		c.history.noteWrite("", plan.Tombstones[index].ID, loser)
 	}
 	t.noteOwnEdit(c, revtree.Result{Changed: true})
 	c.history.noteWrite("", plan.Leaf.ID, plan.Winner)

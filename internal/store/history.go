@@ -40,6 +40,8 @@ type pendingHistory struct {
 	parents map[revtree.RevisionID]revtree.RevisionID
 	// isAutomatic is set by an automatic merge.
 	isAutomatic bool
+	// hasRejectionMarker is set by writeRejectionMarker.
+	hasRejectionMarker bool
 }
 
 func newPendingHistory(state *revtree.State) *pendingHistory {
@@ -154,6 +156,7 @@ func (t *transaction) writeHistory(c *change) error {
 		return nil
 	}
 	records, err := t.buildHistoryRecords(c)
+	t.writeRejectionMarker(c)
 	for index := 0; index < len(records) && err == nil; index++ {
 		if d.isTablet() && len(records[index].ReverseDelta) > maxTabletDeltaBytes {
 			records[index].DropDelta()

@@ -1,0 +1,67 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/fieldmerge"
+	"github.com/portmere/coppice/test/bubbletest"
+	"github.com/portmere/coppice/test/require"
+)
+
+func (f *fixture) enableAutomaticMerges() {
+	policy, err := fieldmerge.ParsePolicy([]byte(`{"history_days":45,"auto_merge":true}`))
+	require.NoError(f.t, err)
+	require.NoError(f.t, f.store.SetPolicy(f.db.Name(), policy))
+	f.store.SetMergeAuthority(func(*Database) (Access, bool) { return FullAccess, true })
+}
+
+// runScheduledMerges includes the scan after a start, and the delay of what that schedules.
+func (f *fixture) runScheduledMerges() (conflictCount uint64) {
+	f.mergeDueConflicts()
+	time.Sleep(MergeDelay)
+	return f.mergeDueConflicts()
+}
+
+func TestRejectionAfterAnAutomaticMergeRestoresTheKeptLeaf(t *testing.T) {
+	const keptBody = `{"channels":["crew"],"kept":1}`
+	for name, test := range map[string]struct {
+		rejectedID string
+		restarts   bool
+	}{"winner": {"2-z", false}, "loser": {"2-a", false}, "restart": {"2-a", true}} {
+		t.Run(name, func(t *testing.T) {
+			bubbletest.Run(t, func(t *testing.T) {
+				hub, channels := newHub(t), []string{"crew"}
+				hub.enableAutomaticMerges()
+				photos := hub.putAttachments("a", "crew", "photo")
+				root := hub.getLeaves("a")[0]
+				kept, rejected := append(parsePath(t, "2-k"), root), append(parsePath(t, test.rejectedID), root)
+				rootBody := hub.readWinner("a").Body
+				pushStockEdits(t, hub.Handle,
+					Edit{ID: "a", Path: kept, Body: []byte(keptBody), Channels: channels, AttachmentStubs: []AttachmentStub{{Name: photos[0].Name}}},
+					Edit{ID: "a", Path: rejected, Body: append([]byte(`{"rejected":1,`), rootBody[1:]...), Channels: channels})
+				requireEqual(t, "conflicts after the merge", hub.runScheduledMerges(), 0)
+				requireEqual(t, "attachment count of the merge", len(hub.readWinner("a").Attachments), 0)
+				require.NoError(t, hub.db.Compact(t.Context()))
+
+				tombstone := append(parsePath(t, "3-tombstone"), rejected...)
+				offerRevisions(t, hub.Handle, "2-k", "3-tombstone")
+				pushStockEdits(t, hub.Handle, Edit{ID: "a", Path: tombstone, Deleted: true})
+				if test.restarts {
+					hub.reopen()
+					hub.enableAutomaticMerges()
+				}
+				requireEqual(t, "conflicts after the rejection", hub.runScheduledMerges(), 0)
+				winner := hub.readWinner("a")
+				requireEqual(t, "body", string(document.AppendCanonical(nil, winner.Body)), keptBody)
+				requireEqual(t, "attachment count", len(winner.Attachments), 1)
+				requireEqual(t, "MD5", winner.Attachments[0].MD5, photos[0].MD5)
+				hub.requireContent("a", winner.Attachments[0], "photo")
+				marker, err := hub.db.GetMetadata(rejectionMarkerPrefix + "a")
+				require.NoError(t, err)
+				requireEqual(t, "marker", marker, nil)
+			})
+		})
+	}
+}
