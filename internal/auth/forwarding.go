@@ -24,8 +24,12 @@ func validateForwarders(names []string) error {
 }
 
 // GetEnrollment returns the time, in Unix milliseconds, at which the latest known credential of name was issued and its groups last changed, or 0.
+// For a user, groupsVersion is the time of its latest change.
 func (a *Authenticator) GetEnrollment(name string) (enrolledAt, groupsVersion int64, err error) {
 	stored, err := a.readCredential(name)
+	if user := a.findAccount(name); user != nil && stored.EnrolledAt == 0 {
+		return 0, user.record.UpdatedAt, err
+	}
 	return stored.EnrolledAt, a.resolveCredential(name, stored).resolution.UpdatedAt, err
 }
 
@@ -46,6 +50,8 @@ func (a *Authenticator) FindSenderRights(database string, sender store.PendingSe
 		return rights, fmt.Errorf("%w: the key of the token with which %q sent the change has been revoked", store.ErrForbidden, sender.Name)
 	case user != nil && sender.EnrolledAt == 0 && receivedAt.UnixMilli() <= user.record.SupersededUntil:
 		return rights, fmt.Errorf("%w: the user %q has been removed since it sent the change", store.ErrForbidden, sender.Name)
+	case user != nil && sender.EnrolledAt == 0 && !user.record.acceptsPush(cmp.Or(sender.GroupsVersion, receivedAt.UnixMilli()), receivedAt.UnixMilli()):
+		return rights, fmt.Errorf("%w: the password with which %q sent the change has been replaced", store.ErrForbidden, sender.Name)
 	case user != nil && sender.EnrolledAt == 0:
 		principal = user.principal
 	case stored.EnrolledAt == 0:

@@ -29,6 +29,8 @@ type userRecord struct {
 	IsWithdrawal bool `json:"is_withdrawal,omitzero"`
 	// SupersededUntil is the time up to which concurrent versions are void: they precede the user's creation.
 	SupersededUntil int64 `json:"superseded_until_ms,omitzero"`
+	// PushesValidSince is the UpdatedAt of the oldest version whose pending pushes a hub may merge; see acceptsPush.
+	PushesValidSince int64 `json:"pushes_valid_since_ms,omitzero"`
 
 	// overriddenAt is the UpdatedAt of an older hub's concurrent change that a merge has ignored.
 	overriddenAt int64
@@ -63,6 +65,13 @@ func (r userRecord) getSupersededUntil() int64 {
 	return r.SupersededUntil
 }
 
+// acceptsPush reports whether r applies to a push that a server received at receivedAt, when its record of the user
+// had the UpdatedAt senderVersion. A replaced password may have been stolen. Its pushes stay valid only if they preceded the
+// replacement, and only until the user gains a right or another password.
+func (r userRecord) acceptsPush(senderVersion, receivedAt int64) bool {
+	return senderVersion >= r.PasswordSetAt || senderVersion >= r.PushesValidSince && receivedAt <= r.PasswordSetAt
+}
+
 // mergeConflict returns the later change, less any password or right that the earlier one has withdrawn.
 func (r userRecord) mergeConflict(loser userRecord) userRecord {
 	later, earlier := r, loser
@@ -80,6 +89,7 @@ func (r userRecord) mergeConflict(loser userRecord) userRecord {
 		return later
 	}
 	merged := later
+	merged.PushesValidSince = max(later.PushesValidSince, earlier.PushesValidSince)
 	if withdrawal := earlier.getLastWithdrawal(); withdrawal > later.getSupersededUntil() && withdrawal != later.KnownWithdrawal {
 		merged.Admin, merged.Grants = intersectRights(later, earlier)
 		merged.KnownWithdrawal = max(later.KnownWithdrawal, withdrawal)

@@ -113,8 +113,12 @@ func (a *Authenticator) dateUserUpdate(name string, previous, updated userRecord
 	updated.PasswordSetAt, updated.SupersededUntil, updated.IsWithdrawal = updated.UpdatedAt, updated.KnownWithdrawal, updated.Removed
 	if a.replica.isUserActive(name, previous) {
 		updated.SupersededUntil, updated.IsWithdrawal = previous.getSupersededUntil(), !updated.keepsAccessOf(previous)
+		updated.PushesValidSince = previous.PasswordSetAt
 		if updated.hasPasswordOf(previous) {
-			updated.PasswordSetAt = previous.getPasswordTime()
+			updated.PasswordSetAt, updated.PushesValidSince = previous.getPasswordTime(), previous.PushesValidSince
+		}
+		if !previous.hasRightsOf(updated) {
+			updated.PushesValidSince = updated.PasswordSetAt
 		}
 	}
 	return updated
@@ -122,6 +126,11 @@ func (a *Authenticator) dateUserUpdate(name string, previous, updated userRecord
 
 // keepsAccessOf tells whether r has the password and every right of previous.
 func (r userRecord) keepsAccessOf(previous userRecord) bool {
+	return r.hasPasswordOf(previous) && r.hasRightsOf(previous)
+}
+
+// hasRightsOf tells whether r has every right of previous.
+func (r userRecord) hasRightsOf(previous userRecord) bool {
 	includesAll := func(channels, required []string) bool {
 		return slices.Contains(channels, AllChannels) || !slices.ContainsFunc(required, func(channel string) bool { return !slices.Contains(channels, channel) })
 	}
@@ -129,7 +138,7 @@ func (r userRecord) keepsAccessOf(previous userRecord) bool {
 	for database, grant := range previous.Grants {
 		keepsGrants = keepsGrants && includesAll(r.Grants[database].Read, grant.Read) && includesAll(r.Grants[database].Write, grant.Write)
 	}
-	return r.hasPasswordOf(previous) && (r.Admin || keepsGrants)
+	return r.Admin || keepsGrants
 }
 
 // ListUsers returns the replicated users, by name.

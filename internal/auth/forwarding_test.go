@@ -1,0 +1,55 @@
+package auth
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/require"
+)
+
+func TestPushOfAReplacedPasswordGainsNoRight(t *testing.T) {
+	narrow, wide := []string{"crew"}, []string{"crew", "office"}
+	for name, test := range map[string]struct {
+		// The changes precede or follow the push, which a cut-off server receives.
+		before, after []userChange
+		isAccepted    bool
+	}{
+		"a new grant":                           {nil, []userChange{{channels: wide}}, true},
+		"a new password":                        {nil, []userChange{{password: newPassword, channels: narrow}}, true},
+		"a new password and an equal change":    {nil, []userChange{{password: newPassword, channels: narrow}, {channels: narrow}}, true},
+		"a new password with a grant":           {nil, []userChange{{password: newPassword, channels: wide}}, false},
+		"a new password and then a grant":       {nil, []userChange{{password: newPassword, channels: narrow}, {channels: wide}, {channels: wide}}, false},
+		"an earlier new password":               {[]userChange{{password: newPassword, channels: narrow}}, nil, false},
+		"an earlier and a later new password":   {[]userChange{{password: newPassword, channels: narrow}}, []userChange{{password: "third-password", channels: narrow}}, false},
+		"an earlier grant of the same password": {[]userChange{{channels: wide}}, nil, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				hub := openAuthenticator(t, Options{Role: RoleHub})
+				describeSender := func() (sender store.PendingSender) {
+					enrolledAt, version, err := hub.GetEnrollment("clerk")
+					require.NoError(t, err)
+					return store.PendingSender{Name: "clerk", EnrolledAt: enrolledAt, GroupsVersion: version}
+				}
+				userChange{password: oldPassword, channels: narrow}.applyTo(t, hub)
+				sender := describeSender()
+				for _, change := range test.before {
+					change.applyTo(t, hub)
+				}
+				time.Sleep(time.Second)
+				receivedAt := time.Now()
+				for _, change := range test.after {
+					change.applyTo(t, hub)
+				}
+				if _, err := hub.FindSenderRights("orders", sender, receivedAt); test.isAccepted && err != nil || !test.isAccepted && !errors.Is(err, store.ErrForbidden) {
+					t.Errorf("FindSenderRights = %v, expected an acceptance: %t", err, test.isAccepted)
+				}
+				_, err := hub.FindSenderRights("orders", describeSender(), time.Now())
+				require.NoError(t, err)
+			})
+		})
+	}
+}
