@@ -70,6 +70,32 @@ func (h *Handle) ConvertDroppedCreation(edit *Edit) error {
 	})
 }
 
+// isRepeatedConversion reports whether edits, the push of a pending record, is a result of ConvertDroppedCreation
+// that applyUnseenEdit would take for the repetition of a stored edit.
+func (h *Handle) isRepeatedConversion(edits []Edit) (isRepeated bool, _ error) {
+	if h.isTrusted() || len(edits) != 1 || len(edits[0].Path) != 1 || len(edits[0].AttachmentStubs) > 0 {
+		return false, nil
+	}
+	edit := &edits[0]
+	contentID, err := computeEditID(revtree.RevisionID{}, edit)
+	if err != nil || !document.IsBranchID(edit.Path[0].String(), contentID) {
+		return false, err
+	}
+	err = h.database.update([]string{edit.ID}, new(durabilityPoint), func(t *transaction) error {
+		c := t.byID[edit.ID]
+		if !c.previous.IsHeld() || h.canRead(&c.previous) {
+			return nil
+		}
+		if err := t.load(c); err != nil || c.loadError != nil {
+			return err
+		}
+		revision, err := h.findRepeatedEdit(c.state, edit)
+		isRepeated = err == nil && (!revision.IsZero() || c.state.Leaf(selectBranchID(c.state, contentID)) != nil)
+		return err
+	})
+	return isRepeated, err
+}
+
 // applyEditWithFormerAccess is WriteWithoutHistory for a document that is absent or readable.
 func (h *Handle) applyEditWithFormerAccess(t *transaction, c *change, edit *Edit, refusal error) (revision revtree.RevisionID, err error) {
 	if !errors.Is(refusal, ErrForbidden) {

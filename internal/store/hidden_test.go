@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/revtree"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -140,7 +139,6 @@ func TestEditWithoutAHistoryThatEqualsTheCreationIsKept(t *testing.T) {
 }
 
 func TestRepeatedHandoverWithoutAHistoryAtADepotIsNoConflict(t *testing.T) {
-	knownbug.ExpectFailure(t, 774, "leaf count = 2")
 	hub, depot := newHub(t), newDepot(t)
 	access := Access{Name: crewAccess.Name, Read: []string{"crew"}, Write: []string{"crew", "office"}}
 	first := hub.put("a", "open", "crew")
@@ -155,4 +153,16 @@ func TestRepeatedHandoverWithoutAHistoryAtADepotIsNoConflict(t *testing.T) {
 	require.NoError(t, pushStockEdit(client, repeated))
 	require.NoError(t, forwardRecords(t, depot, hub, access))
 	requireEqual(t, "leaf count", len(hub.getLeaves("a")), 1)
+}
+
+func TestRepeatedEditWithoutAHistoryAtADepotAddsOneLeaf(t *testing.T) {
+	hub, depot, _ := newDepotAfterRemoval(t, true)
+	client, previousCount := depot.db.WithAccess(crewAccess), len(hub.getLeaves("a"))
+	for _, text := range []string{"offline", "offline", "another"} {
+		edit := newEdit("a", noParent, text, "crew")
+		require.NoError(t, client.ConvertDroppedCreation(&edit))
+		require.NoError(t, pushStockEdit(client, edit))
+	}
+	require.NoError(t, forwardRecords(t, depot, hub, crewAccess))
+	requireEqual(t, "leaf count", len(hub.getLeaves("a")), previousCount+2)
 }

@@ -268,6 +268,9 @@ func (h *Handle) replayEdits(id string, edits []Edit) error {
 			edit.Attachments[position].RequiresProof = !h.replay.blobs[attachment.SHA256]
 		}
 	}
+	if isRepeated, err := h.isRepeatedConversion(edits); isRepeated || err != nil {
+		return err
+	}
 	results, err := h.applyEdits(edits, new(durabilityPoint))
 	for _, result := range results {
 		err = cmp.Or(err, result.Err)
