@@ -5,6 +5,9 @@ Before that fix the repetition went to the quarantine.
 
 **Cause.** The depot forwards a plain replicated root, so the hub does not look for a repetition as `applyUnseenEdit` does.
 
-**Open; no code was tried.** The record should tell that its edit has no history, and the hub should replay it through `WriteWithoutHistory`.
+**Fix.** The root's id already shows that it has no history: it is a branch id of its content. Before a hub replays such a record for an author who cannot read the document, it makes the two checks of `applyUnseenEdit`,
+and accepts a repetition without a change. That also ends the equal leaves of any other repeated edit, which bug 772 had left.
 
-**Test.** `TestRepeatedHandoverWithoutAHistoryAtADepotIsNoConflict` is expected to fail.
+**Left.** Two hubs that merge one repetition each before they sync still add two leaves.
+
+**Tests.** `TestRepeatedHandoverWithoutAHistoryAtADepotIsNoConflict`, `TestRepeatedEditWithoutAHistoryAtADepotAddsOneLeaf`.

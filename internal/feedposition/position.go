@@ -34,6 +34,8 @@ type Translation struct {
 	Position
 	PeerName   string
 	PeerEpochs []protocol.Epoch
+	// IsPartial marks a depot's position in the feed of an upstream, which covers only its own channels. It bounds a rewind, and translates nothing.
+	IsPartial bool
 	// Acknowledged is the peer's latest, or zero. A Table sets it.
 	Acknowledged Acknowledgement
 }

@@ -13,11 +13,14 @@ type rewind struct {
 
 // RequireRewinds precedes the first row for a reader whose last row of a document replaces the earlier ones.
 // The parts of other servers get a rewind to what this server had merged of their feeds, according to translations, which were listed before the scan.
-func (c *Codec) RequireRewinds(translations []Translation) {
+// A part without a translation gets a rewind to 0 if includesUnknown is set, and otherwise none.
+func (c *Codec) RequireRewinds(translations []Translation, includesUnknown bool) {
 	for index := range c.foreign {
 		p, mergedSequence := &c.foreign[index], uint64(0)
 		if peerIndex := slices.IndexFunc(translations, func(t Translation) bool { return t.isOfPeer(*p) }); peerIndex >= 0 {
 			mergedSequence = translations[peerIndex].Sequence
+		} else if !includesUnknown {
+			continue
 		}
 		if mergedSequence < p.rewind.apply(p.Sequence) {
 			p.rewind = rewind{mergedSequence, true}

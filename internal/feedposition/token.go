@@ -124,6 +124,9 @@ func (c *Codec) Translate(translations []Translation, highWatermark uint64, isFi
 		return // The reader may have older states than the scan has passed.
 	}
 	for _, translation := range translations {
+		if translation.IsPartial {
+			continue
+		}
 		candidates := []part{{Position: translation.Position, awaitedSequence: highWatermark}}
 		if index := slices.IndexFunc(previous, translation.isOfPeer); index >= 0 {
 			candidates = slices.Insert(candidates, 0, previous[index])

@@ -87,7 +87,7 @@ func TestAcknowledgementDoesNotValidateAPendingTranslationThatARollbackHasUndone
 	}
 	epochs := append(slices.Clone(peerEpochs), protocol.Epoch{ID: 0xb2, FirstSequence: 41})
 	peerEnd := NewPosition(epochs, 60, 60)
-	codec.Translate([]Translation{{peerEnd, "peer", epochs, Acknowledgement{20, peerEnd}}}, 30, true)
+	codec.Translate([]Translation{{Position: peerEnd, PeerName: "peer", PeerEpochs: epochs, Acknowledged: Acknowledgement{20, peerEnd}}}, 30, true)
 	expectPosition(t, "30"+codec.FormatSuffix(ownEpochs, 30), Codec{GrantMask: 7}, epochs, 0)
 }
 

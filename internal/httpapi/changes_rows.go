@@ -166,9 +166,8 @@ func (f *changesFeed) appendEntries(entries []store.Entry) (consumedCount int, e
 
 // beginOwnRow is beginRow for a row from this server's store.
 func (f *changesFeed) beginOwnRow(sequence uint64) {
-	// Only peers know what they have merged of each other. On other servers, a reader without affinity would repeat the feeds without end.
-	if f.rowCount == 0 && !f.isOrderIndependent() && f.server.node.HasPeers(f.handle.Database()) {
-		f.codec.RequireRewinds(f.translations)
+	if f.rowCount == 0 && !f.isOrderIndependent() {
+		f.codec.RequireRewinds(f.translations, f.server.node.MayLagUnknownFeeds(f.handle.Database()))
 		f.suffix = f.codec.formatSuffix(f.highWatermark)
 	}
 	f.beginRow(sequence)

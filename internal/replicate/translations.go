@@ -8,7 +8,7 @@ import (
 	"github.com/portmere/coppice/internal/store"
 )
 
-// translationRegistry holds the positions of each database in the feeds of its peers.
+// translationRegistry holds the positions of each database in the feeds of its peers or, on a depot, its upstreams.
 type translationRegistry struct {
 	mutex  sync.Mutex
 	tables map[*store.Database]*feedposition.Table
@@ -40,15 +40,16 @@ func (e *Engine) ListTranslations(database *store.Database) []feedposition.Trans
 }
 
 // recordTranslation follows a save of the checkpoint. Unlike a hint, a translation is not verified,
-// so it requires the peer's whole feed, and stays where it was while any document is refused.
+// so it requires the peer's whole feed unless it is partial, and stays where it was while any document is refused.
 func (c *checkpointer) recordTranslation() {
-	through := c.delivery.getThrough()
-	if !c.local.Peer || !c.options.Handle.Access().IsFull() || c.peer.SentChannels != nil || c.hint != nil ||
-		through == 0 || c.unlistedCount > 0 || len(c.deferred) > len(c.delivery.pending) {
+	through, isPartial := c.delivery.getThrough(), c.isDepotLink()
+	if !isPartial && (!c.local.Peer || !c.options.Handle.Access().IsFull() || c.peer.SentChannels != nil || through == 0) ||
+		c.hint != nil || c.unlistedCount > 0 || len(c.deferred) > len(c.delivery.pending) {
 		return
 	}
 	c.engine.translations.findTable(c.database, true).Record(feedposition.Translation{
 		Position: feedposition.NewPosition(c.peer.Epochs, through, max(through, c.highWatermark)), PeerName: c.peer.Name, PeerEpochs: c.peer.Epochs,
+		IsPartial: isPartial,
 	})
 }
 

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/cluster"
+	"github.com/portmere/coppice/test/clustertest"
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -156,5 +158,86 @@ func TestPendingIncludesTheRemovalsOfDroppedDocuments(t *testing.T) {
 	require.NoError(t, tablet.Client().DoJSON(t.Context(), http.MethodGet, "/orders/_changes?removals=true&limit=3", nil, &page))
 	if page.PendingCount < orderCount-3 {
 		t.Errorf("pending is %d, expected at least %d", page.PendingCount, orderCount-3)
+	}
+}
+
+// startServerPair returns two servers that both have orderCount orders: a hub and its depot, or two gateways.
+func startServerPair(t *testing.T, hasGateways bool, orderCount int) (first, second *cluster.Node) {
+	c, topology := clustertest.New(t), cluster.Topology{Database: database, HubCount: 1, DepotCount: 1, RevsLimit: revsLimit}
+	if hasGateways {
+		topology.HubCount, topology.GatewayCount, topology.ShardCount, topology.DepotCount = 2, 2, 2, 0
+	}
+	fleet, err := c.AddFleet(topology)
+	require.NoError(t, err)
+	require.NoError(t, c.Start(t.Context()))
+	if hasGateways {
+		first, second = fleet.Gateways[0], fleet.Gateways[1]
+	} else {
+		first, second = fleet.Hubs[0], fleet.Depots[0]
+	}
+	require.NoError(t, writeOrders(t.Context(), first, "order", orderCount))
+	require.WaitUntil(t, "the second server has the orders", func() bool { return len(listDocumentIDs(t, second)) == orderCount })
+	return first, second
+}
+
+// checkReturnFromLaggingServer reads the first server of a pair, the second, which lacks a photo's revision, and the first again.
+func checkReturnFromLaggingServer(t *testing.T, hasGateways, staysConnected bool) {
+	first, second := startServerPair(t, hasGateways, 5)
+	if staysConnected {
+		require.NoError(t, second.Client().DoJSON(t.Context(), http.MethodPut, "/_attachments_paused", true, nil))
+	} else {
+		setHubsOnline(t, false, second)
+	}
+	winner, err := first.Client().GetWinner(t.Context(), database, "order-0")
+	require.NoError(t, err)
+	require.NoError(t, first.Client().DoJSON(t.Context(), http.MethodPut, "/orders/order-0/photo?rev="+winner.Revision, []byte("content"), nil))
+	for _, query := range []string{"", "&limit=2"} {
+		reader := newWinnerReader(query)
+		for _, n := range []*cluster.Node{first, second, first} {
+			for reader.readPage(t, n) > 0 {
+			}
+		}
+		if reader.winners["order-0"] == winner.Revision {
+			t.Errorf("query %q: the last row of order-0 has %s, expected its child", query, winner.Revision)
+		}
+	}
+}
+
+func TestFeedRepeatsAStateAfterAnOlderRowOfALaggingDepotOrGateway(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ hasGateways, staysConnected bool }{
+		"offline depot": {}, "offline gateway": {hasGateways: true}, "depot that defers the change": {staysConnected: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			checkReturnFromLaggingServer(t, test.hasGateways, test.staysConnected)
+		})
+	}
+}
+
+func TestFeedRepeatsAStateAfterAnOlderRowOfAConnectedGateway(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 940, "expected its child")
+	// A gateway that happens to reconnect requires the rewind.
+	for attempt := 0; attempt < 3 && !t.Failed(); attempt++ {
+		checkReturnFromLaggingServer(t, true, true)
+	}
+}
+
+func TestReaderThatAlternatesWithAConnectedDepotOrGatewayReachesTheEnd(t *testing.T) {
+	t.Parallel()
+	for _, hasGateways := range []bool{false, true} {
+		t.Run(fmt.Sprint("gateways=", hasGateways), func(t *testing.T) {
+			t.Parallel()
+			first, second := startServerPair(t, hasGateways, 5)
+			reader := newWinnerReader("")
+			for index, n := range []*cluster.Node{first, second, first} {
+				id := fmt.Sprint("order-", index)
+				revision := editOrder(t, n, id)
+				require.WaitUntil(t, "both feeds are idle, and the reader has the edit", func() bool {
+					return reader.readPage(t, first)+reader.readPage(t, second) == 0 && reader.winners[id] == revision
+				})
+			}
+		})
 	}
 }
