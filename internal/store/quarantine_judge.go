@@ -43,6 +43,7 @@ func (s *Store) SetPendingAuthority(authority PendingAuthority) {
 
 // RequestPendingReview must follow each change of a result of the PendingAuthority.
 func (s *Store) RequestPendingReview() {
+	s.authorityVersion.Add(1)
 	for _, d := range s.getOpenDatabases() {
 		d.requestFullWithheldReview()
 		if d.pending.count.Load() > 0 {
@@ -63,12 +64,23 @@ func isVerdict(err error) bool {
 	}, func(verdict error) bool { return errors.Is(err, verdict) })
 }
 
-// judgePush merges push if the senders of record may make it.
+// judgePush merges push if the senders of record may make it. Their rights must still hold once it has locked the document.
+func (d *Database) judgePush(record *PendingRecord, push *pendingPush) error {
+	for {
+		version := d.engine.store.authorityVersion.Load()
+		hasStaleRights := func() bool { return d.engine.store.authorityVersion.Load() != version }
+		if err := d.judgePushOnce(record, push, hasStaleRights); !isVerdict(err) || !hasStaleRights() {
+			return err
+		}
+	}
+}
+
+// judgePushOnce refuses push if hasStaleRights returns true.
 //
 // A forwarder that the author's credential lists passes on the author's grants. Any other passes on what both
 // may do, and edits that move nothing, which a depot may make to any document within its write grant.
 // If the grants of both would merge the push with less effect than the author's, it stays pending.
-func (d *Database) judgePush(record *PendingRecord, push *pendingPush) error {
+func (d *Database) judgePushOnce(record *PendingRecord, push *pendingPush, hasStaleRights func() bool) error {
 	if len(record.Senders) == 0 {
 		return d.newReplayHandle(SenderRights{Access: FullAccess}).replayPush(record.DocumentID, push)
 	}
@@ -92,9 +104,10 @@ func (d *Database) judgePush(record *PendingRecord, push *pendingPush) error {
 		}
 	}
 	mover := d.newReplayHandle(shared)
+	mover.replay.hasStaleRights = hasStaleRights
 	if hasUnlistedForwarder {
 		h := d.newReplayHandle(editor)
-		h.replay.forbidsMoves = true
+		h.replay.forbidsMoves, h.replay.hasStaleRights = true, hasStaleRights
 		err := h.replayPush(record.DocumentID, push)
 		if refusal, isRefusal := errors.AsType[*RefusalError](err); !isRefusal || refusal.Reason != routing.ReasonMoveForbidden {
 			return err
@@ -133,13 +146,15 @@ type replayOptions struct {
 	refused, required pushEffect
 	// forbidsChanges refuses every push that the document does not cover.
 	forbidsChanges bool
+	// hasStaleRights is nil, or has the effect of forbidsChanges while it returns true.
+	hasStaleRights func() bool
 	// isRelease and acceptsMove replace routing.Admit with routing.Release.
 	isRelease, acceptsMove bool
 }
 
 // admitPush is routing.Admit under the options.
 func (o *replayOptions) admitPush(server routing.Server, sender Access, stored routing.State, push routing.Push) routing.Admission {
-	if o.forbidsChanges {
+	if o.forbidsChanges || o.hasStaleRights != nil && o.hasStaleRights() {
 		return routing.Admission{Reason: routing.ReasonEditForbidden}
 	}
 	if o.isRelease {

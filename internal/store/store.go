@@ -46,6 +46,8 @@ type Store struct {
 
 	pendingAuthority atomic.Pointer[PendingAuthority]
 	pendingSignals   chan struct{}
+	// authorityVersion counts the calls of RequestPendingReview.
+	authorityVersion atomic.Uint64
 
 	// policies has each *fieldmerge.Policy of SetPolicy by its logical name.
 	policies                    sync.Map
