@@ -22,3 +22,4 @@ The resolution's members are in canonical order.
 
 **Tests.** `TestStockResolutionPrevailsOverAConcurrentAutomaticMerge`, `TestRejectionsKeepEveryOtherParentOfOneOrTwoMerges`, `TestRejectionAfterAnAutomaticMergeRestoresTheKeptLeaf`.
 `TestRejectionOfAnEditedLeafPrevailsOverAConcurrentAutomaticMerge` is expected to fail.
+Also run once on processes: the merge and the rejection on each pair of two hubs and a depot, for either leaf. All 18 documents ended with the kept content, also on a tablet.
