@@ -2,7 +2,9 @@
 
 **Found by** seed 744002951 at bc32f111, once in about 48,000 seeds. [fresh-seeds-after-routing.md](fresh-seeds-after-routing.md) describes the history.
 
-**Likely cause,** from reading only. A depot's move and the move of a tablet of 0.4.0 have the same number. `ReconcilePush` omits a migrated move that is not above the receiver's own,
-so the depot keeps its channels until it reaches a hub.
+**Cause.** A depot's move and the move of a tablet of 0.4.0 have the same number. `ReconcilePush` omitted a migrated move that is not above the receiver's own, even a final one.
+The depot then merged the bodies of later moves under its own channels.
 
-**Open.** It has no expected-failure test: the seed replays only on that commit, and the cause is not confirmed.
+**Fix.** No server omits a final move. A depot issues it or forwards the push to the hubs, as it does for a move that is not migrated.
+
+**Test.** `TestServerDoesNotOmitAFinalMigratedMove` rebuilds the described history. The seed replays only on its commit, and was not run again.

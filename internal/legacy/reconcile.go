@@ -39,7 +39,10 @@ func ReconcilePush(client, server Side, sender routing.Access, isHub, hasEveryEd
 	current := server.Routing.Current()
 	mayMove := sender.IsHolder(current.Channels) || hasEveryEdit && current.Author != "" && current.Author == sender.Name
 	isUnanswered := isClaimUnanswered(client.Tree, server, mayMove) && !hasEqualRegisters(client.Tree, server.Tree)
-	state := reconcileClient(client, server, sender, func(move routing.Assignment) bool { return move.Number > current.Number && isUnanswered })
+	state := reconcileClient(client, server, sender, func(move routing.Assignment) bool {
+		// A final move is no claim. A server that lacks it must not merge the bodies that follow it.
+		return move.IsFinal || move.Number > current.Number && isUnanswered
+	})
 	return limitMove(state, current.Number, sender)
 }
 
