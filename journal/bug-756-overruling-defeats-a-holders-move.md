@@ -3,9 +3,6 @@
 A hub overrules a depot's correction by issuing the current assignment again under a higher number. A move that a holder has based on the former number then continues nothing,
 and becomes a listed conflict. No edit is lost.
 
-**Open.** Neither option was built.
+**Fixed** with [bug 966](bug-966-overruled-corrections.md): the hub keeps the number, and records the correction as overruled. `TestHoldersMoveHoldsBesideAnOverruledCorrection` shows it.
 
-- **Renumber the holder's move** in `Admit` and `Pull`, if its base has the current assignment's revision and channels. That covers a tablet's request. It does not cover a move that another hub has made final meanwhile, which the repetition can outrank.
-- **Keep the number,** and let the depot discard its correction once a removal covers its tree. That covers every case, but changes `Covers`, on which dropping relies.
-
-A later review found no smaller rule. Without the repetition the depot's push stays pending (bug 681), and any higher number outranks a concurrent move.
+Renumbering the holder's move was not built. It covers a tablet's request, but not a move that another hub has made final meanwhile.

@@ -4,8 +4,10 @@
 
 **How it shows.** A hub moves an order, a tablet edits it, and the servers lose the move. The edit stays in the quarantine until an operator releases it, although the tablet may make that move. Nothing is lost.
 
-**Cause.** Read, not traced: a hub's move has a number of `routing.HubStep`, which `Admit` never issues for a tablet, so the push stays ahead of the server.
+**Cause.** A hub's move has a number of `routing.HubStep`, which `Admit` never issued for a tablet, so the push stayed ahead of the server.
 
-**Open; no code was tried.**
+**Fix.** A hub copies the final move of a sender that reads and writes `*`. One push may raise the number by 64 moves of a hub, so that a stolen tablet cannot use up the numbers.
 
-**Test.** `TestTabletWithAllGrantsUploadsAnEditAfterALostMove` is expected to fail.
+**Not extended to other holders.** With a forged hub's number, a holder could outrank the concurrent move that ends its access. Their lost moves still need a release, as `docs/recovery.md` states.
+
+**Tests.** `TestTabletWithAllGrantsUploadsAnEditAfterALostMove` and `TestHubCopiesALostMoveOnlyFromFullAccessAndWithinTheLimit`.

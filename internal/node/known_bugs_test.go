@@ -161,7 +161,6 @@ func TestRefusalsAddNoWritesToALaterEdit(t *testing.T) {
 }
 
 func TestTabletWithAllGrantsUploadsAnEditAfterALostMove(t *testing.T) {
-	knownbug.ExpectFailure(t, 794, "it is in the quarantine")
 	runFleetTest(t, func(t *testing.T, f *fleet) {
 		f.grants["token"] = store.Access{Name: "tablet", Tier: store.TierDevice, ReadAll: true, WriteAll: true}
 		hub := f.add("hub", node.RoleHub, node.Link{})

@@ -83,7 +83,6 @@ func TestHubOverrulesADepotsCorrectionInAPendingRecord(t *testing.T) {
 }
 
 func TestHoldersMoveHoldsBesideAnOverruledCorrection(t *testing.T) {
-	knownbug.ExpectFailure(t, 756, "the current channels are [crew-2], expected [crew-3]")
 	runFleetTest(t, func(t *testing.T, base *fleet) {
 		f := newEqualMoveFixture(base)
 		base.mutex.Lock()
@@ -133,7 +132,6 @@ func TestDepotUploadsItsCorrectionAfterPullingTheWinningMove(t *testing.T) {
 }
 
 func TestDepotUploadsItsCorrectionBesideAWinningChainOfEqualLength(t *testing.T) {
-	knownbug.ExpectFailure(t, 966, "the hub has the pending records")
 	runFleetTest(t, func(t *testing.T, f *fleet) {
 		depotChannels, tabletChannels := []string{"crew-1", "crew-2"}, []string{"crew-1", "crew-4"}
 		f.grants["depot"] = store.Access{Name: "depot", Tier: store.TierDepot, Read: depotChannels, WriteAll: true}
@@ -152,5 +150,53 @@ func TestDepotUploadsItsCorrectionBesideAWinningChainOfEqualLength(t *testing.T)
 		waitUntilQuiescent()
 		depot.SetOnline(true)
 		equalMoveFixture{hub, depot}.requireChannels(t, "crew-3")
+	})
+}
+
+// The depot forgets its moves once the hub has its revisions, so only the carrier still has the correction.
+func TestTabletUploadsAnEditThatFollowsAnOverruledCorrection(t *testing.T) {
+	for name, winningChannel := range map[string]string{"after another move": "crew-4", "after an equal move": "crew-3"} {
+		t.Run(name, func(t *testing.T) {
+			runFleetTest(t, func(t *testing.T, f *fleet) {
+				depotChannels := []string{"crew-1", "crew-2"}
+				f.grants["depot"] = store.Access{Name: "depot", Tier: store.TierDepot, Read: depotChannels, WriteAll: true}
+				f.grants["mover"] = store.Access{Name: "mover", Read: []string{"crew-1"}, WriteAll: true}
+				f.grants["carrier"] = store.Access{Name: "carrier", Read: []string{"crew-2"}, Write: []string{"crew-2"}}
+				hub := f.add("hub", node.RoleHub, node.Link{})
+				depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub"), Channels: depotChannels, Token: "depot"})
+				mover := f.add("mover", node.RoleTablet, node.Link{Upstreams: buildURLs("hub"), Channels: []string{"crew-1"}, Token: "mover"})
+				carrier := f.add("carrier", node.RoleTablet, node.Link{Upstreams: buildURLs("depot"), Channels: []string{"crew-2"}, Token: "carrier"})
+				hub.edit("order", "crew-1")
+				waitUntilQuiescent()
+				depot.setUpstream("unreachable")
+				depot.edit("order", "crew-3")
+				depot.edit("order", "crew-2")
+				mover.edit("order", winningChannel)
+				waitUntilQuiescent()
+				carrier.SetOnline(false)
+				carrier.edit("order", "crew-2")
+				depot.setUpstream("hub")
+				waitUntilQuiescent()
+				hub.requireGenerations("order", 3, 2)
+
+				carrier.SetOnline(true)
+				equalMoveFixture{hub, depot}.requireChannels(t, winningChannel)
+				hub.requireGenerations("order", 4, 2)
+				carrier.requireGenerations("order")
+			})
+		})
+	}
+}
+
+func TestDepotUploadsItsCorrectionOfACreationOutsideItsChannels(t *testing.T) {
+	knownbug.ExpectFailure(t, 1060, "the current channels are [mistyped], expected [crew-1]")
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		f.grants["depot"] = store.Access{Name: "depot", Tier: store.TierDepot, Read: []string{"crew-1"}, WriteAll: true}
+		hub := f.add("hub", node.RoleHub, node.Link{})
+		depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub"), Channels: []string{"crew-1"}, Token: "depot", Manual: true})
+		depot.edit("order", "mistyped")
+		depot.edit("order", "crew-1")
+		depot.sync()
+		equalMoveFixture{hub, depot}.requireChannels(t, "crew-1")
 	})
 }

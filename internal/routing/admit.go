@@ -1,9 +1,6 @@
 package routing
 
-import (
-	"fmt"
-	"slices"
-)
+import "slices"
 
 // Server describes the node that judges a push.
 type Server struct {
@@ -43,8 +40,10 @@ type Push struct {
 	// HasEveryEdit tells that the sender has seen every stored live leaf or, if there is none, every stored leaf.
 	// It matters only for a move by a sender that does not hold the current channels.
 	HasEveryEdit bool
-	// IsFromDepot tells that the sender has a depot's credential, and so may have issued the provisional moves of State.
+	// IsFromDepot tells that the sender has a depot's credential, and so may have issued the corrections of State.
 	IsFromDepot bool
+	// IsUnserved tells that a KindWrite on a depot changes a document whose current channels that depot does not serve.
+	IsUnserved bool
 	// StoredLeaves are the leaves before the merge, and NewLeaves the pushed leaves that the server has not seen,
 	// winner first. Only KindStock needs them.
 	StoredLeaves, NewLeaves []Leaf
@@ -137,15 +136,19 @@ func (a *admitter) applyRules() Reason {
 	if reason := a.checkEdit(); reason != ReasonNone {
 		return reason
 	}
+	a.restoreLostMove()
 	if reason := a.issueMoves(a.listClaimedMoves()); reason != ReasonNone {
 		return reason
 	}
-	a.overruleCorrection()
 	if reason := a.keepDormantRequests(); reason != ReasonNone {
 		return reason
 	}
 	if reason := a.issueMoves(selectRequests(a.requests, a.merged.Current())); reason != ReasonNone {
 		return reason
+	}
+	// Kept moves may continue an issued one. Once they are final, no provisional move of the push outranks them.
+	if current := a.merged.Current(); a.server.IsHub && !current.IsFinal {
+		a.issueAssignment(current)
 	}
 	if reason := a.keepOverruledMoves(); reason != ReasonNone {
 		return reason
@@ -155,14 +158,12 @@ func (a *admitter) applyRules() Reason {
 	if a.merged = a.merged.AddRequestedChannels(a.push.State, a.sender); !a.server.Access.mayWriteEach(subtractChannels(a.merged.History, history)) {
 		return ReasonNotServed
 	}
-	if current := a.merged.Current(); a.server.IsHub && !current.IsFinal {
-		a.issueAssignment(current)
-	}
 	return ReasonNone
 }
 
 func (a *admitter) issueAssignment(assignment Assignment) {
 	assignment.IsFinal, assignment.Time = a.server.IsHub, a.server.Time
+	assignment.IsCorrection = assignment.IsCorrection && !assignment.IsFinal && !assignment.IsMigrated
 	a.merged = a.merged.addAssignment(assignment)
 }
 
@@ -252,6 +253,18 @@ func (a *admitter) namesNewChannel() bool {
 	return isNew(a.push.State.History) || slices.ContainsFunc(a.requests, func(request Assignment) bool { return isNew(request.Channels) })
 }
 
+// restoreLostMove lets a hub copy a final move that it lacks, and that issueMoves cannot reach, from a sender with full access.
+// The move's rank gives such a sender no access that it lacks. Any other could outrank the move that ends its own.
+func (a *admitter) restoreLostMove() {
+	if !a.server.IsHub || !a.sender.isFull() || !a.push.State.IsAhead(a.merged) {
+		return
+	}
+	move, current := a.push.State.getBase(), a.merged.Current()
+	if move.Number > 0 && !move.IsMigrated && !move.isBasedOn(current) && move.Number <= min(current.Number+maxRestoredStep, MaxNumber/2) {
+		a.merged = a.merged.addAssignment(move)
+	}
+}
+
 // listClaimedMoves returns the sender's moves that continue the current assignment.
 func (a *admitter) listClaimedMoves() (moves []Assignment) {
 	if !a.push.State.IsAhead(a.merged) {
@@ -275,6 +288,7 @@ func (a *admitter) issueMoves(requests []Assignment) (reason Reason) {
 	for _, request := range requests {
 		current := a.merged.Current()
 		move := Assignment{Number: current.Number + 1, Source: current.Channels, Channels: request.Channels, Revision: request.Revision, Author: request.Author, AuthorLeaves: request.AuthorLeaves}
+		move.IsCorrection = a.push.IsUnserved || current.IsCorrection
 		if move.Author == "" {
 			move.Author = a.sender.getAuthor()
 		}
@@ -309,46 +323,31 @@ func (a *admitter) issueMoves(requests []Assignment) (reason Reason) {
 	return reason
 }
 
-// overruleCorrection lets a hub issue the current assignment again, above the moves with which a depot has corrected it: as its author
-// without every edit, or after an equal move of its own. No other sender would ever bring those moves, so the push would stay pending.
-// A device only carries provisional moves, so its push waits for their issuer, which may hold the current channels.
-func (a *admitter) overruleCorrection() {
-	current := a.merged.Current()
-	if !a.server.IsHub || !a.push.IsFromDepot || current.Number > MaxNumber/2 || a.sender.IsHolder(current.Channels) {
-		return
-	}
-	isOwnCopy := func(move Assignment) bool {
-		return !move.IsFinal && !move.IsMigrated && move.Author == "" && compareEffects(move, current) == 0 && a.sender.IsHolder(move.Source)
-	}
-	if isAuthor := a.sender.isAuthor(current); isAuthor && a.push.HasEveryEdit || !isAuthor && !slices.ContainsFunc(a.push.State.Assignments, isOwnCopy) {
-		return
-	}
-	moves := a.listClaimedMoves()
-	if len(moves) > 0 && len(moves) <= MaxAssignments && !slices.ContainsFunc(moves, func(move Assignment) bool { return move.IsFinal || move.IsMigrated || move.Author != "" }) {
-		current.Number, current.IsMigrated = current.Number+uint64(len(moves)), false
-		a.issueAssignment(current)
-	}
-}
-
 // keepOverruledMoves adds the sender's history, and as provisional its moves above the highest final number,
 // because a hub may yet finalize the move that precedes them.
 func (a *admitter) keepOverruledMoves() Reason {
 	pushed := a.push.State
+	// No other sender would bring a depot's corrections. A device only carries them, so its push waits while they would hold.
+	if a.server.IsHub && a.push.IsFromDepot {
+		pushed = pushed.overruleCorrections()
+	}
 	kept := State{History: subtractChannels(pushed.History, a.merged.History)}
 	if pushed.IsAhead(a.merged) || !a.sender.mayWriteEach(kept.History) || !a.server.Access.mayWriteEach(kept.History) {
 		return ReasonUnverifiedAssignment
 	}
-	finalNumber, isCorrection := a.merged.getBase().Number, a.markCorrections()
-	for index, move := range pushed.Assignments {
+	finalNumber := a.merged.getBase().Number
+	for _, move := range pushed.Assignments {
 		// A migrated move would follow any assignment, so it is issued or has lost.
 		if move.Number <= finalNumber || move.IsMigrated || slices.ContainsFunc(a.merged.Assignments, func(known Assignment) bool { return compareEffects(known, move) == 0 }) {
 			continue
 		}
-		// A correction loses with the move that it corrects. It is not kept, because only issueMoves checks that its author has every edit.
-		if a.server.IsHub && isCorrection[index] {
-			continue
-		}
-		if !a.sender.mayMove(move, a.merged.History) || !a.server.Access.mayMove(move, a.merged.History) {
+		switch {
+		case move.IsCorrection && a.server.IsHub:
+			// Only issueMoves checks that its author has every edit. The hub records its decision, so that no copy of the move is ahead.
+			move.IsOverruled = true
+		case move.IsOverruled:
+			continue // A depot learns that from its upstream.
+		case !a.sender.mayMove(move, a.merged.History) || !a.server.Access.mayMove(move, a.merged.History):
 			return ReasonUnverifiedAssignment
 		}
 		move.IsFinal = false
@@ -358,24 +357,6 @@ func (a *admitter) keepOverruledMoves() Reason {
 		a.merged = Join(a.merged, kept)
 	}
 	return ReasonNone
-}
-
-// markCorrections tells for each pushed assignment whether it is a provisional move from channels that the sender does not hold,
-// and follows provisional moves back to one that the sender may make, or to one that a final move has replaced in the pushed state.
-func (a *admitter) markCorrections() []bool {
-	assignments, finalNumber := a.push.State.Assignments, a.push.State.getBase().Number
-	isCorrection, isJustified := make([]bool, len(assignments)), map[string]bool{}
-	formatKey := func(number uint64, channels []string) string { return fmt.Sprintf("%d %q", number, channels) }
-	for index, move := range assignments {
-		if move.IsFinal || move.IsMigrated || !a.sender.mayWriteTarget(move, a.merged.History) {
-			continue
-		}
-		isHolder, followsFinalMove := a.sender.IsHolder(move.Source), finalNumber > 0 && move.Number == finalNumber+1
-		if isHolder || followsFinalMove || isJustified[formatKey(move.Number-1, move.Source)] {
-			isCorrection[index], isJustified[formatKey(move.Number, move.Channels)] = !isHolder, true
-		}
-	}
-	return isCorrection
 }
 
 // AddRequestedChannels returns s with the channels of the last request of pushed in its history, as far as sender may write them.

@@ -10,6 +10,8 @@ const (
 	HubStep = 1 << 16
 	// MaxNumber bounds Assignment.Number. JSON tools represent it exactly.
 	MaxNumber = 1<<53 - 1
+	// maxRestoredStep bounds how far restoreLostMove raises the number, so that a forged move cannot use up the numbers.
+	maxRestoredStep = 64 * HubStep
 )
 
 // Revision identifies a revision by the results of RevisionID.Generation and RevisionID.Fingerprint in package revtree.
@@ -40,6 +42,11 @@ type Assignment struct {
 	IsFinal bool
 	// IsMigrated is set if it was derived from the routing of release 0.4.0. See migrated.go.
 	IsMigrated bool
+	// IsCorrection is set on a provisional move from channels that its depot does not serve, and on the provisional moves that follow it.
+	// A hub may be unable to issue it from any sender.
+	IsCorrection bool
+	// IsOverruled is set on a correction that a hub has received without issuing it. It then follows no assignment.
+	IsOverruled bool
 	// Time is the issuer's clock, in Unix milliseconds. It decides only between equal numbers.
 	Time uint64
 }
@@ -48,7 +55,7 @@ func (a Assignment) isBasedOn(base Assignment) bool {
 	if a.IsMigrated {
 		return a.Number > base.Number
 	}
-	return a.Number == base.Number+1 && slices.Equal(a.Source, base.Channels)
+	return a.Number == base.Number+1 && slices.Equal(a.Source, base.Channels) && !a.IsOverruled
 }
 
 // isIssuedAs reports whether issued answers the request a, even under another number.
@@ -62,17 +69,21 @@ func compareRanks(left, right Assignment) int {
 		compareTrueFirst(!left.IsMigrated, !right.IsMigrated), cmp.Compare(left.Time, right.Time)); order != 0 {
 		return order
 	}
-	return cmp.Or(compareEffects(left, right), cmp.Compare(left.Author, right.Author), compareRevisions(left.Revision, right.Revision))
+	return cmp.Or(compareEffects(left, right), cmp.Compare(left.Author, right.Author), compareRevisions(left.Revision, right.Revision),
+		compareTrueFirst(left.IsOverruled, right.IsOverruled))
 }
 
 // compareEffects returns 0 for two issues of the same creation or move, of which a state keeps only the first in rank.
+// A correction equals only its own copies, so that overruling it affects no other move.
 func compareEffects(left, right Assignment) int {
 	if left.Number != right.Number {
 		return cmp.Compare(left.Number, right.Number)
 	}
 	order := cmp.Or(slices.Compare(left.Source, right.Source), slices.Compare(left.Channels, right.Channels), compareTrueFirst(!left.IsMigrated, !right.IsMigrated))
-	if left.Number > 0 {
-		return order
+	if left.IsCorrection && right.IsCorrection {
+		return cmp.Or(order, compareRevisions(left.Revision, right.Revision))
+	} else if left.Number > 0 {
+		return cmp.Or(order, compareTrueFirst(!left.IsCorrection, !right.IsCorrection))
 	}
 	return cmp.Or(order, cmp.Compare(left.Author, right.Author), compareTrueFirst(left.IsReadByAuthor, right.IsReadByAuthor))
 }
@@ -95,6 +106,7 @@ func normalizeAssignments(assignments []Assignment) []Assignment {
 	for index := len(assignments) - 1; index > 0; index-- {
 		if kept, other := &assignments[index-1], assignments[index]; compareEffects(*kept, other) == 0 {
 			kept.adoptAuthorLeaves(other)
+			kept.IsOverruled = kept.IsOverruled || other.IsOverruled
 		}
 	}
 	assignments = slices.CompactFunc(assignments, func(left, right Assignment) bool { return compareEffects(left, right) == 0 })

@@ -32,6 +32,8 @@ const (
 	assignmentHasAuthor
 	assignmentIsMigrated
 	assignmentHasAuthorLeaves
+	assignmentIsCorrection
+	assignmentIsOverruled
 	assignmentFlagMask = 1<<iota - 1
 	requestFlagMask    = assignmentIsMove | assignmentHasRevision
 )
@@ -61,13 +63,13 @@ func (s State) Digest() uint64 {
 // If it equals the history, a document that a hub has created and nobody has moved takes 10 bytes.
 func AppendState(dst []byte, s State, dictionary []string) []byte {
 	flags := selectFlag(len(s.Deletions) > 0, stateHasDeletions) | selectFlag(len(s.Requests) > 0, stateHasRequests)
-	dst = binary.AppendUvarint(dst, uint64(len(s.Assignments))<<stateFlagBits|uint64(flags))
+	dst = binary.AppendUvarint(dst, uint64(len(s.Assignments))<<stateFlagBits|flags)
 	dst = appendChannels(dst, s.History, dictionary)
 	dst = appendAssignments(dst, s.Assignments, s.History)
 	if len(s.Deletions) > 0 {
 		dst = binary.AppendUvarint(dst, uint64(len(s.Deletions)))
 		for _, deletion := range s.Deletions {
-			dst = appendRevision(append(dst, selectFlag(deletion.IsOverridden, 1)), deletion.Revision)
+			dst = appendRevision(binary.AppendUvarint(dst, selectFlag(deletion.IsOverridden, 1)), deletion.Revision)
 		}
 	}
 	if len(s.Requests) > 0 {
@@ -76,7 +78,7 @@ func AppendState(dst []byte, s State, dictionary []string) []byte {
 	return dst
 }
 
-func selectFlag(isSet bool, flag byte) byte {
+func selectFlag(isSet bool, flag uint64) uint64 {
 	if isSet {
 		return flag
 	}
@@ -86,9 +88,10 @@ func selectFlag(isSet bool, flag byte) byte {
 func appendAssignments(dst []byte, assignments []Assignment, history []string) []byte {
 	for _, assignment := range assignments {
 		isMove, hasRevision, hasAuthor := assignment.Number > 0, assignment.Revision.Generation > 0, assignment.Author != ""
-		dst = append(dst, selectFlag(isMove, assignmentIsMove)|selectFlag(hasRevision, assignmentHasRevision)|selectFlag(hasAuthor, assignmentHasAuthor)|
+		dst = binary.AppendUvarint(dst, selectFlag(isMove, assignmentIsMove)|selectFlag(hasRevision, assignmentHasRevision)|selectFlag(hasAuthor, assignmentHasAuthor)|
 			selectFlag(assignment.IsFinal, assignmentIsFinal)|selectFlag(assignment.IsReadByAuthor, assignmentIsReadByAuthor)|
-			selectFlag(assignment.IsMigrated, assignmentIsMigrated)|selectFlag(assignment.hasAuthorLeaves(), assignmentHasAuthorLeaves))
+			selectFlag(assignment.IsMigrated, assignmentIsMigrated)|selectFlag(assignment.hasAuthorLeaves(), assignmentHasAuthorLeaves)|
+			selectFlag(assignment.IsCorrection, assignmentIsCorrection)|selectFlag(assignment.IsOverruled, assignmentIsOverruled))
 		if isMove {
 			dst = appendChannels(binary.AppendUvarint(dst, assignment.Number), assignment.Source, history)
 		}
@@ -163,7 +166,7 @@ type decoder struct {
 	remainingChannels int
 }
 
-func (d *decoder) readAssignments(count uint64, history []string, flagMask byte) []Assignment {
+func (d *decoder) readAssignments(count uint64, history []string, flagMask uint64) []Assignment {
 	if count > uint64(min(len(d.Data)/minAssignmentBytes, DecodeLimitFactor*MaxAssignments)) {
 		d.Fail()
 	}
@@ -172,9 +175,10 @@ func (d *decoder) readAssignments(count uint64, history []string, flagMask byte)
 	}
 	assignments := make([]Assignment, count)
 	for index := range assignments {
-		assignment, flags := &assignments[index], d.ReadUint8()
+		assignment, flags := &assignments[index], d.ReadUvarint()
 		assignment.IsFinal, assignment.IsReadByAuthor = flags&assignmentIsFinal != 0, flags&assignmentIsReadByAuthor != 0
 		assignment.IsMigrated = flags&assignmentIsMigrated != 0
+		assignment.IsCorrection, assignment.IsOverruled = flags&assignmentIsCorrection != 0, flags&assignmentIsOverruled != 0
 		if flags&assignmentIsMove != 0 {
 			assignment.Number, assignment.Source = d.ReadUvarint(), d.readChannels(history)
 			if assignment.Number == 0 || assignment.Number > MaxNumber || assignment.IsReadByAuthor {
@@ -192,7 +196,8 @@ func (d *decoder) readAssignments(count uint64, history []string, flagMask byte)
 			assignment.AuthorLeaves = d.readRevision()
 		}
 		assignment.Time = d.ReadUvarint()
-		if flags&^flagMask != 0 {
+		isProvisionalMove := flags&(assignmentIsMove|assignmentIsFinal|assignmentIsMigrated) == assignmentIsMove
+		if flags&^flagMask != 0 || assignment.IsCorrection && !isProvisionalMove || assignment.IsOverruled && !assignment.IsCorrection {
 			d.Fail()
 		}
 	}

@@ -42,7 +42,7 @@ func (a Access) IsNonReadingAuthor(assignment Assignment) bool {
 // It returns s unchanged if previous has that assignment too, and another sender had left the leaves with previousLeafSum.
 func (s State) RecordAuthorLeaves(leafSum Revision, previous State, previousLeafSum Revision) State {
 	current, former := s.Current(), previous.Current()
-	// A hub repeats an assignment under a higher number to overrule a correction.
+	// A hub may repeat an assignment under a higher number.
 	isRepeated := previous.IsAssigned() && current.Revision == former.Revision && slices.Equal(current.Channels, former.Channels)
 	if isRepeated && !former.HasOnlyAuthorEdits(previousLeafSum) || current.HasOnlyAuthorEdits(leafSum) {
 		return s
@@ -51,6 +51,17 @@ func (s State) RecordAuthorLeaves(leafSum Revision, previous State, previousLeaf
 	requests := s.Requests
 	s = s.addAssignment(current)
 	s.Requests = requests
+	return s
+}
+
+// overruleCorrections returns s with IsOverruled set on each correction.
+func (s State) overruleCorrections() State {
+	if slices.ContainsFunc(s.Assignments, func(move Assignment) bool { return move.IsCorrection }) {
+		s.Assignments = slices.Clone(s.Assignments)
+		for index := range s.Assignments {
+			s.Assignments[index].IsOverruled = s.Assignments[index].IsCorrection
+		}
+	}
 	return s
 }
 

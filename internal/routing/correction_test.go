@@ -34,3 +34,18 @@ func TestOnlyAHolderPassesOnAuthorLeaves(t *testing.T) {
 		}
 	}
 }
+
+// The hub has kept two moves of a tablet, which continue the depot's first move. The depot's second move is earlier than both.
+func TestHubAdmitsAPushWhoseFirstMoveTheKeptMovesContinue(t *testing.T) {
+	buildMove := func(number uint64, source, target string, time uint64) Assignment {
+		return Assignment{Number: number, Source: []string{source}, Channels: []string{target}, Time: time}
+	}
+	creation := Assignment{Channels: []string{"a"}, IsReadByAuthor: true, IsFinal: true}
+	stored := Normalize(State{Assignments: []Assignment{creation, buildMove(2, "b", "c", 9), buildMove(3, "c", "a", 9)}})
+	pushed := Normalize(State{Assignments: []Assignment{creation, buildMove(1, "a", "b", 4), buildMove(2, "b", "a", 5)}})
+	depot := Access{Name: "depot", Read: []string{"a", "b"}, WriteAll: true}
+	admission := Admit(Server{IsHub: true, Time: 10}, depot, stored, Push{State: pushed, IsFromDepot: true})
+	if admission.Reason != ReasonNone || pushed.IsAhead(admission.State) {
+		t.Errorf("Admit() = %+v, expected a state that the push is not ahead of", admission)
+	}
+}

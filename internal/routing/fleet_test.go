@@ -312,11 +312,12 @@ func (f *fleet) pullDocument(client, server *node) {
 	}
 }
 
+// applyRemoval compares only the trees, because a removal has only a version vector.
 func (f *fleet) applyRemoval(client *node, summaries []document) {
 	client.removed = summaries
-	if len(client.tree) > 0 && slices.ContainsFunc(summaries, func(summary document) bool { return summary.coversDocument(client.document) }) {
+	if len(client.tree) > 0 && slices.ContainsFunc(summaries, func(summary document) bool { return summary.covers(client.tree) }) {
 		client.isHidden = true
-		if !slices.ContainsFunc(f.hubs, func(hub *node) bool { return !hub.coversDocument(client.document) }) {
+		if !slices.ContainsFunc(f.hubs, func(hub *node) bool { return !hub.covers(client.tree) }) {
 			client.document = document{}
 		}
 	}
@@ -348,13 +349,31 @@ func (f *fleet) writeRevision(n *node, parent *Leaf, channels []string, isResolu
 	if err != nil {
 		f.t.Fatalf("ApplyWrite: %v", err)
 	}
-	if n.hasRole("hgd") {
+	switch {
+	case n.hasRole("gd") && n.access.WriteAll && !n.access.ReadAll:
+		f.storeDocument(n, written, f.admitDepotWrite(n, state))
+	case n.hasRole("hgd"):
 		f.receivePush(n, record{document{written, state}, n.access, KindWrite}, false)
-	} else {
+	default:
 		f.storeDocument(n, written, state)
 		n.isHidden = false
 	}
 	return leaf
+}
+
+// admitDepotWrite is the model of routeWrite in package store, for an administrator's write on a depot with the write grant *.
+func (f *fleet) admitDepotWrite(depot *node, written State) State {
+	current := depot.Current()
+	isUnserved := !depot.access.mayReadAny(current.Channels)
+	if isUnserved && (current.IsFinal || current.Author != "") {
+		written.Requests = nil
+	}
+	full := Access{ReadAll: true, WriteAll: true}
+	admission := Admit(Server{Access: full, Time: f.readClock(depot)}, full, depot.State, Push{Kind: KindWrite, State: written, IsUnserved: isUnserved})
+	if admission.Reason != ReasonNone {
+		f.t.Fatalf("%s refuses its own write: %v", depot.access.Name, admission.Reason)
+	}
+	return admission.State
 }
 
 func (f *fleet) releaseQuarantine(hub *node, acceptsMove bool) {

@@ -22,8 +22,13 @@ var historyCount = flag.Uint64("histories", 40, "number of random histories of e
 //	equal      several nodes create the id, in a channel that they read
 //	disk       a server loses its disk
 //	outsider   another crew forges states of the id
+//	unserved   depots also write after the document has left their channels, and most edits change the channels
+//	partition  nodes lose their uplinks for many steps, documents have one channel, and the hubs only create them
+//	narrow     two tablets write only their own channel
+//	rollback   tablets restart on an earlier or an empty disk
 func TestRandomHistoriesConverge(t *testing.T) {
-	for _, workload := range []string{"plain", "serial", "disk", "creations disk", "outsider", "gateway serial skew unlisted", "gateway skew creations", "gateway outsider", "equal", "equal gateway skew"} {
+	for _, workload := range []string{"plain", "serial", "disk", "creations disk", "outsider", "gateway serial skew unlisted", "gateway skew creations", "gateway outsider", "equal", "equal gateway skew",
+		"unserved rollback", "unserved partition", "unserved partition narrow rollback", "unserved partition gateway skew"} {
 		t.Run(workload, func(t *testing.T) {
 			t.Parallel()
 			for seed := range *historyCount {
@@ -48,25 +53,37 @@ type history struct {
 	moves    []*Leaf
 	replaced map[*Leaf][]*Leaf
 	// predecessors has the moves that each move replaces, directly or not.
-	predecessors map[*Leaf][]*Leaf
-	snapshots    []document
-	hasLostDisk  bool
+	predecessors               map[*Leaf][]*Leaf
+	snapshots                  []document
+	hasLostDisk, hasRolledBack bool
+	// tabletImages holds the earlier disks of each tablet.
+	tabletImages map[*node][]node
+	// followsCorrection has the revisions whose authors assumed a correction, which a hub may overrule.
+	followsCorrection map[*Leaf]bool
+	isCutOff          map[*node]bool
 }
 
 func newHistory(t *testing.T, seed uint64, workload string) *history {
 	h := &history{
 		fleet: newFleet(t), random: rand.New(rand.NewPCG(seed, 0)), workload: workload, snapshots: []document{{}},
-		openDeletions: map[*Leaf]bool{}, replaced: map[*Leaf][]*Leaf{}, predecessors: map[*Leaf][]*Leaf{},
+		openDeletions: map[*Leaf]bool{}, replaced: map[*Leaf][]*Leaf{}, predecessors: map[*Leaf][]*Leaf{}, tabletImages: map[*node][]node{}, followsCorrection: map[*Leaf]bool{}, isCutOff: map[*node]bool{},
 	}
 	for name := range strings.FieldsSeq("h1 h2 g1 g2 d1 d2 ta tb tc tab") {
 		if n := h.nodes[name]; !n.hasRole("g") || h.hasFeature("gateway") {
 			h.active = append(h.active, n)
+			n.access.WriteAll = n.access.WriteAll || n.hasRole("gd") && h.hasFeature("unserved")
 			if h.hasFeature("skew") {
 				h.clockOffsets[n] = h.random.Uint64N(20_000)
 			}
 		}
 	}
 	h.servers = slices.DeleteFunc(slices.Clone(h.active), func(n *node) bool { return n.hasRole("t") })
+	if h.hasFeature("partition") {
+		h.nodes["d2"].access.Read = pickOne(h.random, []string{"c"}, []string{"b", "c"})
+	}
+	if h.hasFeature("narrow") {
+		h.nodes["ta"].access.Write, h.nodes["tc"].access.Write = []string{"a"}, []string{"c"}
+	}
 	if h.hasFeature("unlisted") {
 		h.nodes["d1"].listedClients, h.nodes["d2"].listedClients = []string{"ta"}, []string{"tc"}
 	}
@@ -100,24 +117,38 @@ func (h *history) findMove(assignment Assignment) *Leaf {
 func (h *history) writeRandomly(n *node) {
 	before := n.document
 	if len(before.tree) == 0 && len(h.truth) > 0 && !h.hasFeature("creations") && !h.hasFeature("equal") || !h.truth.hasSeen(before.listLeaves()...) ||
-		len(before.tree) > 0 && (n.isHidden || n.hasRole("gd") && !n.getServed().IsAssigned()) {
+		len(before.tree) > 0 && (n.isHidden || n.hasRole("gd") && !n.getServed().IsAssigned() && !h.hasFeature("unserved")) {
 		return
+	}
+	editWeight := 4
+	if h.hasFeature("unserved") {
+		editWeight = 2
 	}
 	var parent *Leaf
 	channels, isResolution := splitChannels(pickOne(h.random, "a", "b", "c", "ab", "ac")), false
+	if h.hasFeature("partition") {
+		if channels = splitChannels(pickOne(h.random, "a", "b", "c", "c")); n.hasRole("h") && len(before.tree) > 0 {
+			return
+		}
+	}
 	if live := before.listLiveLeaves(); len(live) > 0 {
 		parent, isResolution = pickOne(h.random, live...), len(before.listConflicts()) > 0 && h.random.IntN(4) == 0
-		if channels = pickOne(h.random, channels, channels, nil); isResolution || h.random.IntN(7) < 4 {
+		if channels = pickOne(h.random, channels, channels, nil); isResolution || h.random.IntN(7) < editWeight {
 			channels = parent.Channels
 		}
 	} else if len(before.tree) > 0 {
 		parent = before.listLeaves()[0]
+	} else if n.hasRole("gd") && h.hasFeature("unserved") && !n.access.mayReadAny(channels) {
+		return // Bug 1060.
 	} else if h.hasFeature("equal") {
 		if channels = splitChannels("a"); !n.access.IsHolder(channels) {
 			return
 		}
 	}
 	isMove := channels != nil && (parent == nil || isResolution || !slices.Equal(channels, parent.Channels)) && !slices.Equal(channels, before.Channels())
+	if isMove && !n.access.mayWriteEach(channels) {
+		return
+	}
 	if isMove && parent != nil && h.hasFeature("serial") && (h.findMove(before.getLatest()) != h.moves[len(h.moves)-1] || !n.access.IsHolder(before.Channels())) {
 		return
 	}
@@ -133,6 +164,7 @@ func (h *history) writeRandomly(n *node) {
 			h.predecessors[leaf] = append(slices.Clone(h.predecessors[base]), base)
 		}
 	}
+	h.followsCorrection[leaf] = before.Current().IsCorrection
 	h.replaced[leaf] = h.predecessors[h.findMove(before.Current())]
 	if leaf.IsDeleted && len(before.listLiveLeaves()) == 1 {
 		h.openDeletions[leaf] = true
@@ -175,7 +207,7 @@ func (h *history) pullAndCheckSecrecy(client *node) {
 		isReader := func(move *Leaf) bool {
 			return client.access.mayReadAny(move.Channels) && !slices.Contains(h.replaced[leaf], move)
 		}
-		if !before.hasSeen(leaf) && h.truth.hasSeen(leaf) && !slices.ContainsFunc(h.moves, isReader) {
+		if !h.followsCorrection[leaf] && !before.hasSeen(leaf) && h.truth.hasSeen(leaf) && !slices.ContainsFunc(h.moves, isReader) {
 			h.t.Fatalf("%s has received the later body %+v", client.access.Name, leaf)
 		}
 	}
@@ -185,9 +217,23 @@ func (h *history) pullAndCheckSecrecy(client *node) {
 func (h *history) loseDisk(server *node) {
 	server.eraseDisk()
 	h.hasLostDisk = true
-	var copies tree
 	for _, n := range h.active {
 		n.access.CanAssign = n.access.CanAssign || n.hasRole("d") && server.hasRole("h")
+	}
+	h.recomputeTruth()
+}
+
+// rollBackTablet replaces the disk of tablet by an empty one, or by one of its images.
+func (h *history) rollBackTablet(tablet *node) {
+	image := pickOne(h.random, append([]node{{}}, h.tabletImages[tablet]...)...)
+	tablet.document, tablet.removed, tablet.pending, tablet.isHidden = image.document, image.removed, image.pending, image.isHidden
+	h.hasRolledBack = true
+	h.recomputeTruth()
+}
+
+func (h *history) recomputeTruth() {
+	var copies tree
+	for _, n := range h.active {
 		copies = joinTrees(copies, n.tree)
 		for _, pending := range n.pending {
 			copies = joinTrees(copies, pending.tree)
@@ -198,10 +244,16 @@ func (h *history) loseDisk(server *node) {
 
 func (h *history) runStep() {
 	switch n, percent := pickOne(h.random, h.active...), h.random.IntN(100); {
-	case percent < 22:
+	case h.hasFeature("partition") && percent >= 92:
+		h.isCutOff[n] = !h.isCutOff[n]
+	case percent < 22 || h.isCutOff[n] && percent >= 32:
 		h.writeRandomly(n)
 	case percent < 24 && h.hasFeature("disk") && !h.hasLostDisk && n.hasRole("hgd"):
 		h.loseDisk(n)
+	case percent < 25 && h.hasFeature("rollback") && n.hasRole("t"):
+		h.rollBackTablet(n)
+	case percent < 32 && h.hasFeature("rollback") && n.hasRole("t"):
+		h.tabletImages[n] = append(h.tabletImages[n], *n)
 	case percent < 30 && h.hasFeature("outsider"):
 		h.forgePush()
 	case percent < 62 && !n.hasRole("h"):
@@ -218,23 +270,34 @@ func (h *history) runStep() {
 	}
 }
 
-func (h *history) runHistory() {
-	hub := h.hubs[0]
-	if h.hasFeature("outsider") {
-		h.writeRandomly(hub)
-	}
-	for range pickOne(h.random, 30, 80, 200) {
-		h.runStep()
-	}
-	var servers []*node
+// syncFleet syncs each active node with one server until none changes, and returns those servers.
+func (h *history) syncFleet() (servers []*node) {
 	for _, client := range h.active {
 		servers = append(servers, h.pickServer(client, true))
 	}
 	h.syncUntilStable(h.active, servers)
+	return servers
+}
+
+func (h *history) runHistory() {
+	hub := h.hubs[0]
+	if h.hasFeature("outsider") || h.hasFeature("partition") {
+		h.writeRandomly(hub)
+	}
+	if h.hasFeature("partition") {
+		h.syncFleet()
+		for _, n := range h.servers {
+			h.isCutOff[n] = n.hasRole("d") && h.random.IntN(3) > 0
+		}
+	}
+	for range pickOne(h.random, 30, 80, 200) {
+		h.runStep()
+	}
+	servers := h.syncFleet()
 	if index := slices.IndexFunc(h.active, func(n *node) bool { return !n.hasRole("h") && len(n.pending) > 0 }); index >= 0 {
 		h.t.Fatalf("the upload of %s has stalled", h.active[index].access.Name)
 	}
-	if !hub.hasSeen(h.truth.listLeaves()...) && !h.hasLostDisk && !h.hasFeature("creations") {
+	if (!hub.hasSeen(h.truth.listLeaves()...) || len(hub.pending) > 0 && !h.hasFeature("outsider")) && !h.hasLostDisk && !h.hasFeature("creations") {
 		h.t.Fatalf("a legitimate edit needs a release: %+v", hub.pending)
 	}
 	if h.hasFeature("outsider") {
@@ -264,7 +327,7 @@ func (h *history) checkFinalDocument(final document) {
 		return
 	}
 	isExpected := slices.ContainsFunc(final.listLeaves(), func(leaf *Leaf) bool { return h.openDeletions[leaf] })
-	if conflicts := final.listConflicts(); slices.Contains(conflicts, "delete_conflict") != isExpected && (isExpected || !h.hasLostDisk) {
+	if conflicts := final.listConflicts(); slices.Contains(conflicts, "delete_conflict") != isExpected && (isExpected || !h.hasLostDisk && !h.hasRolledBack) {
 		h.t.Fatalf("the conflicts are %v, expected delete_conflict = %v", conflicts, isExpected)
 	}
 	if expected := h.moves[len(h.moves)-1].Channels; h.hasFeature("serial") && !slices.Equal(final.Channels(), expected) {

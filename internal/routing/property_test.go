@@ -16,6 +16,8 @@ func generateState(random *rand.Rand) (s State) {
 		assignment := Assignment{Channels: generateChannels(), Revision: generateRevision(), Author: pickOne(random, "", "former"), IsFinal: random.IntN(4) == 0, Time: random.Uint64N(3)}
 		if index > 0 && random.IntN(5) > 0 {
 			assignment.Number, assignment.Source = 1+random.Uint64N(3), generateChannels()
+			assignment.IsCorrection = !assignment.IsFinal && pickOne(random, false, true)
+			assignment.IsOverruled = assignment.IsCorrection && pickOne(random, false, true)
 		} else {
 			assignment.IsReadByAuthor = pickOne(random, false, true)
 		}

@@ -26,6 +26,7 @@ import (
 //	resolve NODE LEAF PARENT CHANNELS
 //	edit NODE LEAF PARENT CHANNELS N     N writes with the same channels
 //	toggle NODE LEAF PARENT CHANNELS N   N writes, of which every second adds a channel
+//	subscribe NODE CHANNELS
 //	pull CLIENT SERVER
 //	push CLIENT SERVER GRANT [refused]   GRANT is admin, reader, or former, which may not read the current channels
 //	expect NODE CHANNELS [conflict | delete-conflict]
@@ -167,6 +168,8 @@ func (s *routingScenario) runCommand(fields []string) error {
 		return s.writeAlternately(fields[1], fields[2], fields[3], [2]string{fields[4] + ",urgent", fields[4]}, fields[5])
 	case "edit":
 		return s.writeAlternately(fields[1], fields[2], fields[3], [2]string{fields[4], fields[4]}, fields[5])
+	case "subscribe":
+		return s.getNode(fields[1]).db.SetSubscription(strings.Split(fields[2], ","))
 	case "pull":
 		return s.transferState(s.getNode(fields[2]), s.getNode(fields[1]).Handle, true)
 	case "push":

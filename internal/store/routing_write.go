@@ -57,8 +57,9 @@ func (h *Handle) routeWrite(c *change, edit *Edit, write routing.Write) (routing
 	namesChannels := len(write.Channels) > 0 && (write.Parent == nil || !slices.Equal(write.Channels, write.Parent.Channels))
 	// A depot stores and uploads its own writes in any channel. The hub accepts its move from a channel that it does
 	// not serve only if that corrects its own. Any other is a former holder's, and so only a listed conflict.
-	server := d.describeServer(c)
-	if current := stored.Current(); len(written.Requests) > 0 && !d.isServed(current.Channels) && (current.IsFinal || current.Author != "") {
+	server, current := d.describeServer(c), stored.Current()
+	isUnserved := len(written.Requests) > 0 && !d.isServed(current.Channels)
+	if isUnserved && (current.IsFinal || current.Author != "") {
 		written.Requests, namesChannels = nil, true
 	}
 	// Admission checks only the channels of a request.
@@ -68,7 +69,7 @@ func (h *Handle) routeWrite(c *change, edit *Edit, write routing.Write) (routing
 		}
 	}
 	server.Access.ReadAll, server.Serves, server.IsDocumentHidden = true, nil, false
-	push := routing.Push{Kind: routing.KindWrite, State: written}
+	push := routing.Push{Kind: routing.KindWrite, State: written, IsUnserved: isUnserved}
 	if len(written.Requests) > 0 && write.Parent != nil {
 		parent, _ := c.resolveParent(edit.Parent)
 		push.HasEveryEdit = h.hasEditEveryLeaf(c, edit, func(leaf *revtree.Leaf) bool { return leaf.ID == parent.ID })

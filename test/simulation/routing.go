@@ -21,7 +21,7 @@ func copyRouting(state *revtree.State) model.Routing {
 	var all []model.Assignment
 	for _, a := range slices.Concat(stored.Assignments, stored.Requests) {
 		all = append(all, model.Assignment{Author: strings.Clone(a.Author), Number: a.Number, Time: a.Time, Generation: a.Revision.Generation, Fingerprint: a.Revision.Fingerprint,
-			Source: cloneStrings(a.Source), Channels: cloneStrings(a.Channels), IsFinal: a.IsFinal, IsMigrated: a.IsMigrated})
+			Source: cloneStrings(a.Source), Channels: cloneStrings(a.Channels), IsFinal: a.IsFinal, IsMigrated: a.IsMigrated, IsOverruled: a.IsOverruled})
 	}
 	copied.Assignments, copied.Requests = all[:len(stored.Assignments)], all[len(stored.Assignments):]
 	return copied
@@ -103,7 +103,7 @@ func (d *document) checkMoveAuthor(move model.Assignment) error {
 	index := slices.IndexFunc(d.Revisions, func(r *model.Revision) bool {
 		return uint64(r.Generation) == move.Generation && parseRevisionID(r).Fingerprint() == move.Fingerprint
 	})
-	// A hub overrules a correction by repeating the current assignment, which may be a creation.
+	// A release repeats the current assignment, which may be a creation.
 	if index < 0 || len(move.Source) == 0 {
 		return nil
 	}

@@ -16,6 +16,8 @@ type Assignment struct {
 	IsFinal                 bool
 	// IsMigrated marks an assignment of release 0.4.0, which follows any lower number, and yields to another of its own.
 	IsMigrated bool
+	// IsOverruled marks a correction that a hub has rejected. It follows no assignment.
+	IsOverruled bool
 }
 
 // Routing is what a node stores about a document's channels, and what it derives from that.
@@ -50,7 +52,7 @@ func (r Routing) deriveChannels(leaves Frontier) []string {
 	for next != nil {
 		current = *next
 		next = findBest(func(a Assignment) bool {
-			return a.Number == current.Number+1 && (a.IsMigrated || slices.Equal(a.Source, current.Channels))
+			return a.Number == current.Number+1 && !a.IsOverruled && (a.IsMigrated || slices.Equal(a.Source, current.Channels))
 		})
 		if index := slices.IndexFunc(r.Assignments, func(a Assignment) bool { return a.IsMigrated && a.Number > current.Number }); next == nil && index >= 0 {
 			next = findBest(func(a Assignment) bool { return a.IsMigrated && a.Number == r.Assignments[index].Number })
