@@ -56,7 +56,7 @@ func (h *histogram) reset() {
 }
 
 func (h *histogram) setRowCount(rowCount int) {
-	const addedRowCount = maxTableCount / 4
+	const addedRowCount = maxTableCount * 3 / 8 // A usual push needs one step, and a pull two.
 	if h.rowCount = rowCount; len(h.cells) < rowCount*rowLength {
 		h.cells = append(make([]uint32, 0, len(h.cells)+addedRowCount*rowLength), h.cells...)
 		h.cells = h.cells[:cap(h.cells)]
