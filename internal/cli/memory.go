@@ -121,11 +121,14 @@ func releaseMemoryWhenIdle(ctx context.Context, n *node.Node) {
 				}
 			}
 		default:
-			releasedAtBytes = allocatedBytes
 			if policy.isTablet || n.Store().Statistics().EngineBytes <= maxSmallStoreBytes {
 				releaseMemory(ctx, n)
 				policy.headroomBytes, policy.idleLiveBytes = heapHeadroomBytes, readLiveHeapBytes()
+				// The release has collected what its flush allocated, which must not cause another one.
+				metrics.Read(samples)
+				allocatedBytes = samples[0].Value.Uint64()
 			}
+			releasedAtBytes = allocatedBytes
 		}
 		timer.Reset(interval)
 		previousBytes = allocatedBytes
