@@ -17,7 +17,7 @@ import (
 //
 //	block:   2 × the width of a reference + 1 if it continues the table of writers,
 //	         length of all ids, the ids [t], entries
-//	entry:   [windowMarker, digest [v]], entry flags + leaf count × entryLeafUnit, id length or reference [v], dots, [fields], leaves, [check [v]]
+//	entry:   [windowMarker, digest [v]] or [stampsMarker, inherited stamps], entry flags + leaf count × entryLeafUnit, id length or reference [v], dots, [fields], leaves, [check [v]]
 //	dots:    count; for each, 1 + the index of its writer in the table, or 0 and a new writer; abridged counter
 //	leaf:    a byte of leaf flags, generation, then the id's fingerprint [v] for a leaf that the receiver holds, or else
 //	         [hash [v]], revtree flags, leaf dots, [fields], path, body, [check [v]]
@@ -41,6 +41,9 @@ const (
 
 // windowMarker, which is the header of no entry, and the state's digest [v] precede the entry of a wide state; see window.go.
 const windowMarker = 0
+
+// stampsMarker is the header of no entry either. It and the inherited stamps may precede a standalone entry between servers.
+const stampsMarker = 1
 
 // Leaf flags.
 const (

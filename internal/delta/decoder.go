@@ -21,6 +21,8 @@ type Entry struct {
 	check uint64
 	// digest is set only for a wide state.
 	digest revtree.Digest
+	// inheritedStamps is set only for a standalone entry.
+	inheritedStamps []byte
 }
 
 type abridgedDot struct {
@@ -76,7 +78,13 @@ func (decoder *Decoder) Decode(block Block) (entries []Entry, err error) {
 
 func (d *blockDecoder) readEntry() (e Entry) {
 	header := d.structure.ReadCount((maxLeafCount+1)*entryLeafUnit - 1)
-	if header == windowMarker {
+	switch header {
+	case stampsMarker:
+		e.inheritedStamps, header = d.structure.ReadField(), d.structure.ReadCount((maxLeafCount+1)*entryLeafUnit-1)
+		if !isInherited(e.inheritedStamps) || len(e.inheritedStamps) > maxInheritedBytes || header&entryIsStandalone == 0 {
+			d.structure.Fail()
+		}
+	case windowMarker:
 		e.digest, header = revtree.Digest(d.verbatim.ReadFixed(checkBytes)), d.structure.ReadCount((min(revtree.MaxWindowLeaves, len(d.structure.Data))+1)*entryLeafUnit-1)
 	}
 	e.flags, e.leaves = header%entryLeafUnit, make([]entryLeaf, header/entryLeafUnit)

@@ -12,6 +12,8 @@ type Options struct {
 	// Base is a sequence of the sender, at which the receiver held what the sender held. 0 assumes nothing.
 	// A path reaches the revision that was held then.
 	Base uint64
+	// HeldGeneration, unless 0, is that of the receiver's winner, and replaces Base.
+	HeldGeneration uint64
 	// OmitAfter, unless 0, tells that the leaves which arrived after this sequence came from the
 	// receiver. The other leaves are then compared with those.
 	OmitAfter uint64
@@ -26,6 +28,8 @@ type Options struct {
 	OmitsRouting bool
 	// AbbreviatesPaths sends a tablet the ancestors after the parent as fingerprints.
 	AbbreviatesPaths bool
+	// SendsStamps lets a server inherit the stamps of a standalone entry.
+	SendsStamps bool
 }
 
 // An Encoder builds one Block at a time. The zero value is ready.
@@ -37,14 +41,17 @@ type Encoder struct {
 	referenceBytes, entryCount, copyCount, stateBytes int
 	// sharedWriterCount counts the writers of earlier blocks.
 	sharedWriterCount int
+	// wasHeld belongs to the last entry.
+	wasHeld bool
 
 	// finished holds the latest blocks since Reset.
 	finished []byte
 
 	// The remaining fields are scratch space.
-	state                  stampedState
+	state, inherited       stampedState
 	sentDots, leafDots     []revtree.Dot
 	encodedID, encodedDots []byte
+	encodedStamps          []byte
 	patch                  patch
 	checker                checker
 	differ                 differ
@@ -103,12 +110,13 @@ func (e *Encoder) truncate(p position) {
 }
 
 // AppendEntry adds document to the block. It adds nothing and returns false if the block is full,
-// the entry is too large, or the receiver cannot use the window of a wide state.
+// the entry is too large, the receiver cannot use the window of a wide state, or no leaf has reached options.HeldGeneration.
 func (e *Encoder) AppendEntry(document *Document, options *Options) bool {
 	if e.IsFull() || e.state.load(document) != nil || len(e.state.Leaves) > maxLeafCount && document.WindowDigest == 0 || len(e.state.versionVector) > maxDotCount {
 		return false
 	}
-	if document.WindowDigest != 0 && !e.restrictWindow(document, options) {
+	converted, isNewer := e.state.convertOptions(options, document.Sequence)
+	if options = &converted; !isNewer || document.WindowDigest != 0 && !e.restrictWindow(document, options) {
 		return false
 	}
 	if options.OmitsRouting {
@@ -123,12 +131,30 @@ func (e *Encoder) AppendEntry(document *Document, options *Options) bool {
 		e.truncate(start)
 		return false
 	}
-	e.entryCount, e.stateBytes = e.entryCount+1, e.stateBytes+len(document.State)
+	e.entryCount, e.stateBytes, e.wasHeld = e.entryCount+1, e.stateBytes+len(document.State), options.Base > 0
 	return true
 }
 
-// WasHeld reports whether a receiver at base held the document of the last entry.
-func (e *Encoder) WasHeld(base uint64) bool { return e.state.floor <= base }
+// convertOptions returns options whose Base and OmitAfter are stamps of s, which has sequence. Base is 0 unless the receiver
+// holds the document. isNewer is false if the receiver's state is probably the newer one.
+func (s *stampedState) convertOptions(options *Options, sequence uint64) (converted Options, isNewer bool) {
+	converted, isNewer = *options, true
+	if options.OmitAfter > 0 {
+		converted.OmitAfter += s.shift
+	}
+	if options.HeldGeneration > 0 {
+		// A state is sent only if it differs, so the receiver lacks at least its last change.
+		if converted.Base, isNewer = s.findHeldStamp(options.HeldGeneration); converted.Base == sequence+s.shift {
+			converted.Base = 0
+		}
+	} else if converted.Base += s.shift; options.Base == 0 || converted.Base < s.floor {
+		converted.Base = 0
+	}
+	return converted, isNewer
+}
+
+// WasHeld reports whether the receiver held the document of the last entry.
+func (e *Encoder) WasHeld() bool { return e.wasHeld }
 
 func (e *Encoder) appendState(document *Document, options *Options) bool {
 	s, columns, id := &e.state, &e.columns, document.ID
@@ -137,8 +163,6 @@ func (e *Encoder) appendState(document *Document, options *Options) bool {
 	if options.PeerHoldsLeaves {
 		base = max(base, 1)
 		e.markBodiesHeld(base)
-	} else if base < s.floor {
-		base = 0
 	}
 	if base > 0 && options.OmitAfter > 0 {
 		e.rebaseStamps(base, options.OmitAfter)
@@ -153,6 +177,9 @@ func (e *Encoder) appendState(document *Document, options *Options) bool {
 		selectFlag(entryHasWholeVersionVector, len(e.sentDots) == len(s.versionVector)) | selectFlag(entryHasFields, s.fieldsStamp > base)
 	if document.WindowDigest != 0 {
 		columns.Structure, columns.Verbatim = append(columns.Structure, windowMarker), appendFixed(columns.Verbatim, uint64(document.WindowDigest), checkBytes)
+	} else if base == 0 && options.SendsStamps && len(document.Stamps) > 0 && e.inherited.load(document) == nil {
+		e.encodedStamps = e.inherited.appendInheritedStamps(e.encodedStamps[:0])
+		columns.Structure = appendField(append(columns.Structure, stampsMarker), e.encodedStamps)
 	}
 	columns.Structure = appendCount(columns.Structure, flags+len(s.Leaves)*entryLeafUnit)
 	if flags&entryHasID != 0 {

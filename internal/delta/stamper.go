@@ -41,7 +41,8 @@ func (s *Stamper) AppendStamps(dst []byte, previous *Document, nextState []byte)
 	for index := range next.Leaves {
 		s.stampLeaf(&next.Leaves[index], &next.leafStamps[index])
 	}
-	return next.appendStamps(dst, stampCodec{current: pendingSequence, reference: previous.Sequence, floor: old.floor})
+	next.shift, next.floor = old.shift, old.floor
+	return next.appendStamps(dst, previous.Sequence+old.shift)
 }
 
 func selectStamp(isUnchanged bool, previous uint64) uint64 {

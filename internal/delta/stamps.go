@@ -26,7 +26,9 @@ type stampedState struct {
 	revtree.EncodedState
 	versionVector revtree.VersionVector
 
-	// floor is the lowest stamp. A receiver that is older may not hold the document.
+	// shift is inheritedShift if the state has inherited stamps, and otherwise 0.
+	shift uint64
+	// floor is the lowest stamp of a local sequence. A receiver that is older may not hold the document.
 	floor, fieldsStamp  uint64
 	versionVectorStamps []uint64
 	leafStamps          []leafStamps
@@ -64,7 +66,7 @@ func (s *stampedState) load(document *Document) error {
 		return err
 	}
 	sequence := document.Sequence
-	s.floor, s.fieldsStamp = sequence, sequence
+	s.shift, s.floor, s.fieldsStamp = 0, sequence, sequence
 	for index := range s.versionVectorStamps {
 		s.versionVectorStamps[index] = sequence
 	}
@@ -77,8 +79,8 @@ func (s *stampedState) load(document *Document) error {
 
 // The encoding of stamps, in uvarints. The state gives the number of version vector entries and leaves.
 //
-//	stamps: reference, reference - floor, fields stamp, a stamp per version vector entry, leaves,
-//	        and a bit for each leaf with a derived id, unless there is none
+//	stamps: reference, reference - floor, or else inheritedMarker, reference and the floor as a stamp;
+//	        fields stamp, a stamp per version vector entry, leaves, and a bit for each leaf with a derived id, unless there is none
 //	leaf:   header stamp, fields stamp, mark count, marks, runs up to the length of the body
 //	mark:   stamp, leaf generation - generation
 //	run:    2 × length + 1 if a cut follows, stamp, [cut]
@@ -92,7 +94,7 @@ const (
 	codeOffset
 )
 
-// A stampCodec converts between stamps and codes. reference is the highest stamp below current.
+// A stampCodec converts between stamps and codes. reference is the highest stamp below current, and floor the lowest.
 type stampCodec struct{ current, reference, floor, repeated uint64 }
 
 func (c *stampCodec) appendStamp(dst []byte, stamp uint64) []byte {
@@ -123,8 +125,16 @@ func (c *stampCodec) readStamp(r *binread.Decoder) uint64 {
 	return max(c.repeated, c.floor)
 }
 
-func (s *stampedState) appendStamps(dst []byte, c stampCodec) []byte {
-	dst = c.appendStamp(binary.AppendUvarint(binary.AppendUvarint(dst, c.reference), c.reference-c.floor), s.fieldsStamp)
+// appendStamps encodes pendingSequence as codeCurrent. reference is as in stampCodec.
+func (s *stampedState) appendStamps(dst []byte, reference uint64) []byte {
+	c := stampCodec{current: pendingSequence, reference: reference, floor: s.floor}
+	if s.shift == 0 {
+		dst = binary.AppendUvarint(binary.AppendUvarint(dst, reference), reference-s.floor)
+	} else {
+		c.floor = 1
+		dst = c.appendStamp(binary.AppendUvarint(append(dst, inheritedMarker...), reference), s.floor)
+	}
+	dst = c.appendStamp(dst, s.fieldsStamp)
 	for _, stamp := range s.versionVectorStamps {
 		dst = c.appendStamp(dst, stamp)
 	}
@@ -154,12 +164,20 @@ func (s *stampedState) appendStamps(dst []byte, c stampCodec) []byte {
 // readStamps returns false unless document.Stamps fit the parsed state.
 func (s *stampedState) readStamps(document *Document) bool {
 	r := binread.Decoder{Data: document.Stamps}
-	c := stampCodec{current: document.Sequence, reference: r.ReadUvarint()}
-	c.floor = c.reference - r.ReadUvarint()
+	if s.shift = 0; isInherited(r.Data) {
+		s.shift, r.Data = inheritedShift, r.Data[len(inheritedMarker):]
+	}
+	c := stampCodec{current: document.Sequence + s.shift, reference: r.ReadUvarint(), floor: 1}
+	if s.shift == 0 {
+		c.floor = c.reference - r.ReadUvarint()
+	}
 	if r.HasFailed || c.reference >= c.current || c.floor > c.reference || c.floor == 0 {
 		return false
 	}
-	s.floor, s.fieldsStamp = c.floor, c.readStamp(&r)
+	if s.floor = c.floor; s.shift != 0 {
+		s.floor = c.readStamp(&r)
+	}
+	s.fieldsStamp = c.readStamp(&r)
 	for index := range s.versionVectorStamps {
 		s.versionVectorStamps[index] = c.readStamp(&r)
 	}

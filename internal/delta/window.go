@@ -108,7 +108,7 @@ func (s *stampedState) inheritDots(changes *revtree.WindowChanges) (maxOmitted u
 // It returns false if the receiver cannot use the rest.
 func (e *Encoder) restrictWindow(document *Document, options *Options) bool {
 	s, base := &e.state, options.Base
-	if options.OmitsRouting || base < max(s.floor, document.MinBase) {
+	if options.OmitsRouting || base < max(1, document.MinBase) {
 		return false
 	}
 	leafCount, dotCount := 0, 0

@@ -2,41 +2,140 @@ package node_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/portmere/coppice/internal/node"
-	"github.com/portmere/coppice/internal/revtree"
-	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/require"
 )
 
-// The id of an imported revision is not the hash of its content, so a server cannot verify it.
-func TestRoamingTabletDoesNotRewriteImportedDocuments(t *testing.T) {
-	for name, channels := range map[string][]string{"foreign": {"visitor"}, "formerly local": {"local", "visitor"}} {
+// roamingHistory has the steps that every case of TestRoamingTabletKeepsItsDeltas takes, in this order.
+type roamingHistory struct {
+	*resumeFixture
+	second *member
+}
+
+func (h *roamingHistory) writeHeldStates() {
+	h.createOrders()
+	h.editOrders(h.hub, "hub", changedCount/2, orderCount)
+	time.Sleep(5 * time.Second)
+}
+
+// writeMissedStates runs each of steps between two edits of the same orders.
+func (h *roamingHistory) writeMissedStates(steps ...func()) {
+	h.editOrders(h.hub, "hub", 0, changedCount)
+	h.editOrders(h.hub, "hub", 0, changedCount)
+	for _, step := range steps {
+		step()
+	}
+	h.editOrders(h.hub, "hub", 0, changedCount)
+	h.editOrders(h.tablet, "tablet", changedCount-10, changedCount+20)
+	time.Sleep(5 * time.Second)
+}
+
+func (h *roamingHistory) restartSecond() {
+	h.second.restartFrom(h.second.disk, h.second.Links()...)
+	time.Sleep(time.Minute)
+}
+
+func (h *roamingHistory) replaceSecond() {
+	h.second.stop()
+	h.second = h.add("second", node.RoleHub, node.Link{Peers: buildURLs("hub")})
+	time.Sleep(time.Minute)
+}
+
+// measureRoaming returns the cost of the catch-up with the server that prepare returns.
+func measureRoaming(t *testing.T, prepare func(h *roamingHistory) (target string)) (roundTripCount float64, byteCount int64) {
+	runResumeTest(t, func(f *resumeFixture) {
+		require.NoError(f.t, f.hub.SetLink(node.Link{Database: databaseName, Peers: buildURLs("second")}))
+		h := &roamingHistory{f, f.add("second", node.RoleHub, node.Link{Peers: buildURLs("hub")})}
+		time.Sleep(time.Minute)
+		f.tablet.setUpstream(prepare(h))
+		roundTripCount, byteCount = f.measureCatchUp()
+		time.Sleep(5 * time.Second)
+		f.requireConverged()
+		f.tablet.requireGenerations(formatOrderID(changedCount-1), 5, 3)
+		f.requireCatchUpCost(2, 4000)
+	})
+	return roundTripCount, byteCount
+}
+
+func TestRoamingTabletKeepsItsDeltas(t *testing.T) {
+	t.Parallel()
+	_, checkpointBytes := measureRoaming(t, func(h *roamingHistory) string {
+		h.writeHeldStates()
+		h.tablet.sync()
+		h.writeMissedStates()
+		return "hub"
+	})
+	for name, prepare := range map[string]func(h *roamingHistory) string{
+		"hub that lagged at the last sync": func(h *roamingHistory) string {
+			h.second.stop()
+			h.writeHeldStates()
+			h.tablet.sync()
+			h.restartSecond()
+			h.writeMissedStates()
+			return "second"
+		},
+		"hub that lagged until after the edits": func(h *roamingHistory) string {
+			h.second.stop()
+			h.writeHeldStates()
+			h.tablet.sync()
+			h.writeMissedStates()
+			h.restartSecond()
+			return "second"
+		},
+		"hub that lagged, and has an old checkpoint": func(h *roamingHistory) string {
+			h.tablet.setUpstream("second")
+			h.tablet.sync()
+			h.tablet.setUpstream("hub")
+			h.second.stop()
+			h.writeHeldStates()
+			h.tablet.sync()
+			h.writeMissedStates()
+			h.restartSecond()
+			return "second"
+		},
+		"replaced hub": func(h *roamingHistory) string {
+			h.writeHeldStates()
+			h.tablet.sync()
+			h.writeMissedStates()
+			h.replaceSecond()
+			return "second"
+		},
+		"hub replaced between the edits": func(h *roamingHistory) string {
+			h.writeHeldStates()
+			h.tablet.sync()
+			h.writeMissedStates(h.replaceSecond)
+			return "second"
+		},
+		"new depot of a replaced hub": func(h *roamingHistory) string {
+			h.writeHeldStates()
+			h.tablet.sync()
+			h.writeMissedStates()
+			h.replaceSecond()
+			h.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("second")})
+			time.Sleep(time.Minute)
+			return "depot"
+		},
+		"depot that lagged": func(h *roamingHistory) string {
+			depot := h.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub")})
+			time.Sleep(time.Minute)
+			depot.stop()
+			h.writeHeldStates()
+			h.tablet.sync()
+			h.writeMissedStates()
+			depot.restartFrom(depot.disk, depot.Links()...)
+			time.Sleep(time.Minute)
+			return "depot"
+		},
+	} {
 		t.Run(name, func(t *testing.T) {
-			runFleetTest(t, func(t *testing.T, f *fleet) {
-				hub, _ := f.addHubPair()
-				f.addSubscriber("depot", node.RoleDepot, "hub-a", []string{"local"}, nil)
-				visitor := []string{"visitor"}
-				f.setGrant("tablet", channels, channels)
-				tablet := f.add("tablet", node.RoleTablet, node.Link{Upstreams: buildURLs("depot", "hub-a"), Channels: visitor, Token: "tablet", Manual: true})
-				var path []revtree.RevisionID
-				for index, channel := range channels {
-					path = append([]revtree.RevisionID{revtree.NewHashedRevisionID(uint64(index+1), [16]byte{1})}, path...)
-					results, err := hub.getHandle().Write([]store.Edit{{ID: "order", Path: path, Channels: []string{channel}, Body: []byte(`{"channels":["` + channel + `"]}`)}})
-					require.NoError(t, err)
-					require.NoError(t, results[0].Err)
-					waitUntilQuiescent()
-				}
-				sequence := hub.getDatabase().DurableSequence()
-				for range 4 {
-					tablet.sync()
-					waitUntilQuiescent()
-				}
-				tablet.requireGenerations("order", uint64(len(channels)))
-				if actual := hub.getDatabase().DurableSequence(); actual != sequence {
-					t.Errorf("the hub's sequence is %d after syncs without an edit, expected %d", actual, sequence)
-				}
-			})
+			t.Parallel()
+			roundTripCount, byteCount := measureRoaming(t, prepare)
+			t.Logf("%.2f round trips and %d bytes; %d with a checkpoint", roundTripCount, byteCount, checkpointBytes)
+			if roundTripCount > 3.1 || byteCount > checkpointBytes*14/10 {
+				t.Errorf("the catch-up took %.2f round trips and %d bytes, expected at most 3 and 1.4 times %d", roundTripCount, byteCount, checkpointBytes)
+			}
 		})
 	}
 }

@@ -131,7 +131,7 @@ func (m *Hello) transcode(c *codec) {
 		c.transcodeVarint(&epoch.FirstSequence)
 	})
 	c.transcodeVarint(&m.DocumentCount)
-	c.transcodeVarint(new(uint64)) // reserved
+	c.transcodeFlags(&m.RequestsManifest) // Releases before 0.6.0 ignore this field.
 	hasCoverage := m.Coverage != nil
 	bits := uint64(m.SessionNumber)<<sessionNumberShift | uint64(m.Capabilities)<<capabilityShift
 	if m.NeedsWholeIDs {
@@ -174,6 +174,9 @@ func (m *Subscribe) transcode(c *codec) {
 	}
 	transcodeList(c, &m.Cursors, MaxChannels, transcodeCursor)
 	transcodeList(c, &m.Buckets, MaxBuckets, (*codec).transcodeFixed64)
+	if m.Push != nil && c.hasTrailer(len(m.Manifest) > 0) {
+		transcodeManifest(c, &m.Manifest)
+	}
 }
 
 // hasTrailer tells whether optional fields follow at the end of a message.

@@ -52,6 +52,8 @@ type Hello struct {
 	AcceptsProposal bool
 	// Hint, from a server without Coverage, is a PushRequest.Hint that it has derived from the Proposal's positions in other feeds.
 	Hint uint64
+	// RequestsManifest, from a server, tells that the Proposal's position precedes one of its samples.
+	RequestsManifest bool
 	// HasChannelDigest tells that RequestedChannels holds, in hexadecimal, the SHA-256 of a Hello frame
 	// with the three lists. The peer may fetch that frame before it sends any other message.
 	HasChannelDigest bool
@@ -104,6 +106,8 @@ type Subscribe struct {
 	// Buckets holds the receiver's range digests, if it has no checkpoint and many documents.
 	Buckets []uint64
 	Push    *PushRequest
+	// Manifest, with Push, replaces Push.Hint and Push.Base. It requires CapabilityVersion6.
+	Manifest []ManifestEntry
 }
 
 // Offer announces the state of one document. Digest 0 means that the document has left the

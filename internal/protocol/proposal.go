@@ -26,6 +26,8 @@ type Proposal struct {
 	Request PushRequest
 	// Positions has one element for each server that may answer.
 	Positions []ProposedPosition
+	// Samples, from a tablet that can send a manifest, let a server test whether its position is recent.
+	Samples []Sample
 }
 
 // ProposedPosition is a checkpoint, or a hint, that is valid while the server's epochs contain
@@ -48,11 +50,15 @@ func transcodePushRequest(c *codec, request *PushRequest) {
 
 func (m *Proposal) transcode(c *codec) {
 	transcodePushRequest(c, &m.Request)
-	transcodeList(c, &m.Positions, MaxSources, func(c *codec, position *ProposedPosition) {
+	positions := m.listWirePositions()
+	transcodeList(c, &positions, MaxSources, func(c *codec, position *ProposedPosition) {
 		transcodeSource(c, &position.Source)
 		c.transcodeVarint(&position.HighWatermark)
 		transcodeList(c, &position.Cursors, MaxChannels, transcodeCursor)
 	})
+	if c.decoding {
+		m.setWirePositions(positions)
+	}
 }
 
 // Select returns the index of the furthest position that is valid on a server with epochs, or -1.

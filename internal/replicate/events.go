@@ -7,6 +7,8 @@ type Event string
 const (
 	EventVerifiedHint     Event = "verified hint"
 	EventWrongHint        Event = "wrong hint"
+	EventManifest         Event = "manifest"
+	EventStalePosition    Event = "stale position"
 	EventReference        Event = "resolved reference"
 	EventRemovalHash      Event = "resolved removal hash"
 	EventResend           Event = "resend"
@@ -23,7 +25,7 @@ const (
 )
 
 // AllEvents lists every Event.
-var AllEvents = []Event{EventConcurrentBatches, EventVerifiedHint, EventWrongHint, EventReference, EventRemovalHash, EventResend, EventFailedDelta, EventWideDelta, EventChannelDigest, EventRecentPage, EventAbbreviatedPaths, EventStandby, EventStandbyMove, EventStandbySync}
+var AllEvents = []Event{EventConcurrentBatches, EventVerifiedHint, EventWrongHint, EventManifest, EventStalePosition, EventReference, EventRemovalHash, EventResend, EventFailedDelta, EventWideDelta, EventChannelDigest, EventRecentPage, EventAbbreviatedPaths, EventStandby, EventStandbyMove, EventStandbySync}
 
 func (s *session) countEvent(event Event) {
 	if count := s.engine.tuning.CountEvent; count != nil {

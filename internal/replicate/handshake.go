@@ -185,7 +185,12 @@ func (s *session) answerHello(ctx context.Context, proposal *protocol.Proposal) 
 		return err
 	}
 	local.Hint = s.translateProposal(proposal)
-	if subscribe := s.acceptProposal(proposal); subscribe != nil && local.Hint == 0 {
+	if local.RequestsManifest, err = s.hasStalePosition(proposal, local.Hint); err != nil {
+		return err
+	}
+	if local.RequestsManifest {
+		s.countEvent(EventStalePosition)
+	} else if subscribe := s.acceptProposal(proposal); subscribe != nil && local.Hint == 0 {
 		local.AcceptsProposal, s.hasHint = true, subscribe.Push.Hint > 0
 		if err := s.queueSubscribe(subscribe); err != nil {
 			return err

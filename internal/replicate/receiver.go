@@ -150,8 +150,12 @@ func (r *receiver) subscribe(ctx context.Context) error {
 
 // startFeed completes message, and sends it unless the server has accepted the Proposal.
 func (r *receiver) startFeed(ctx context.Context, message *protocol.Subscribe) (err error) {
+	usesManifest := false
 	if push := message.Push; push != nil {
 		r.pages.pushed.acceptsReferences = push.AcceptsReferences
+		if usesManifest = r.checkpoint.needsManifest(push); usesManifest {
+			push.Hint, push.Base, push.Edits = manifestHint, 0, appendDeferredHashes(r.edits.listHashes(), r.checkpoint.checkpoint)
+		}
 		if push.Hint > 0 {
 			r.hasHint = true
 		}
@@ -164,7 +168,7 @@ func (r *receiver) startFeed(ctx context.Context, message *protocol.Subscribe) (
 	}
 	switch {
 	case r.hasHint && r.isClient:
-		err = r.checkpoint.startVerification(ctx, message.Push)
+		message.Manifest, err = r.checkpoint.startVerification(ctx, message.Push, usesManifest)
 	case !r.hasHint && !hasPosition(r.checkpoint.cursors) && !r.peer.AcceptsProposal:
 		message.Buckets, err = r.buildReceiverBuckets(ctx)
 	}

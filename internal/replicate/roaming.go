@@ -116,7 +116,7 @@ func (c *checkpointer) recordSources() {
 		return
 	}
 	list, source := &c.proposal.sources, protocol.Source{EpochID: c.peer.GetCurrentEpochID()}
-	if c.hint != nil && !c.hint.isWrong && !c.hint.isStalled {
+	if c.hint != nil && !c.hint.isWrong && !c.hint.isStalled && !c.hint.usesManifest {
 		source.Hint, source.Base = c.hint.position, c.hint.base
 	}
 	for _, hint := range slices.Backward(coveredHints) {
@@ -138,19 +138,30 @@ type unverifiedHint struct {
 	// isStalled tells that a resumed session has received only the offers of edited and deferred documents,
 	// which every session from a hint repeats. If it ends now, the next one starts without the hint.
 	isStalled bool
+	// usesManifest tells that position and base mean nothing to a later session.
+	usesManifest bool
 }
 
-// startVerification must precede every merge of the session.
-func (c *checkpointer) startVerification(ctx context.Context, request *protocol.PushRequest) error {
-	c.hint = &unverifiedHint{position: request.Hint, base: request.Base, unmentioned: make(map[string]uint64)}
+// startVerification must precede every merge of the session. It returns nil unless usesManifest.
+func (c *checkpointer) startVerification(ctx context.Context, request *protocol.PushRequest, usesManifest bool) (manifest, error) {
+	c.hint = &unverifiedHint{position: request.Hint, base: request.Base, unmentioned: make(map[string]uint64), usesManifest: usesManifest}
+	var states []store.Entry
 	// This handle omits hidden documents, which have left the channels on the server.
 	handle := c.database.WithAccess(c.options.Handle.Access())
 	_, err := c.scanChannels(ctx, handle, c.peer.SentChannels, func(entry *store.Entry) {
 		if !idHashes(request.Edits).contains(entry.ID) {
 			c.hint.unmentioned[entry.ID] = uint64(entry.Digest)
 		}
+		if usesManifest {
+			states = append(states, *entry)
+		}
 	})
-	return err
+	if err != nil || !usesManifest {
+		return nil, err
+	}
+	c.countEvent(EventManifest)
+	states, err = handle.ReplaceEditsWithForks(states[:min(len(states), protocol.MaxManifestEntries)], c.options.UploadedSequence)
+	return buildManifest(states), err
 }
 
 // moveHint is movePosition while the hint is unverified.

@@ -57,7 +57,7 @@ func (p *pagePusher) leadsFirstSync(page *outgoingPage) bool {
 	return page.isFirstSync && p.pages.sentPageCount == 0
 }
 
-func (p *pagePusher) isDeltaPage(page *outgoingPage) bool { return page.base > 0 && !p.local.Peer }
+func (p *pagePusher) isDeltaPage(page *outgoingPage) bool { return page.hasBase() && !p.local.Peer }
 
 // pushedPage keeps the entries of a page that has references, until it is acknowledged.
 type pushedPage struct {
@@ -134,6 +134,7 @@ func (p *pagePusher) queueChanges(ctx context.Context, page *outgoingPage) error
 
 func (p *pagePusher) buildDeltaOptions(page *outgoingPage) store.DeltaOptions {
 	options := store.DeltaOptions{Base: page.base, Scope: p.getScope(), MaxEntryBytes: p.computeInlineBytes(), OmitsUnuploaded: p.listsUnuploadedBlobs()}
+	options.SendsStamps = p.isBetweenServers() && p.hasCapability(protocol.CapabilityVersion6)
 	if options.AbbreviatesPaths = page.isAbridged && p.abbreviatesPaths(); options.AbbreviatesPaths {
 		p.countEvent(EventAbbreviatedPaths)
 	}
@@ -141,7 +142,7 @@ func (p *pagePusher) buildDeltaOptions(page *outgoingPage) store.DeltaOptions {
 		// A peer that is caught up must hear at once that it no longer is, so a large state is offered.
 		options.MaxEntryBytes = min(options.MaxEntryBytes, firstSegmentBytes)
 	}
-	if p.feed.push.AcceptsReferences && page.base > 0 && page.isAbridged {
+	if p.feed.push.AcceptsReferences && page.hasBase() && page.isAbridged {
 		options.PeerDocumentCount = p.peer.DocumentCount
 	}
 	return options
@@ -226,7 +227,9 @@ func (p *pagePusher) readChanges(b *changesBuilder, options store.DeltaOptions) 
 			if p.isClient && p.pullStage.Load() >= conflictsMerged && p.conflicts.contains(entry.ID) {
 				request.OmitAfter = p.edits.highWatermark
 			}
-			request.PeerHoldsLeaves = !b.page.isResent && slices.Contains(p.feed.amendedOrigins, entry.Origin)
+			if !b.page.isResent {
+				request.PeerHoldsLeaves, request.HeldGeneration = slices.Contains(p.feed.amendedOrigins, entry.Origin), entry.heldGeneration
+			}
 			requests, indexes = append(requests, request), append(indexes, index)
 		}
 	}

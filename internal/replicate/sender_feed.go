@@ -51,6 +51,9 @@ type feedScanner struct {
 	isPushing bool
 	skipped   skippedStates
 	hintTime  time.Time
+	// manifest, if not nil, replaces push.Hint until the first end of the feed. skipsStates tells that the session began with either.
+	manifest    manifest
+	skipsStates bool
 	// busyTime is when announceBusyGateway last wrote.
 	busyTime time.Time
 }
@@ -60,8 +63,8 @@ func (f *feedScanner) handleSubscribe(m *protocol.Subscribe) {
 	f.push = m.Push
 	if f.push != nil {
 		slices.Sort(f.push.Edits)
-		if f.push.Hint > 0 {
-			positions = nil
+		if f.skipsStates = f.push.Hint > 0; f.skipsStates {
+			positions, f.manifest = nil, m.Manifest
 		}
 	}
 	f.cursors = buildCursors(f.local.SentChannels, positions)
@@ -95,7 +98,7 @@ func (f *feedScanner) scanFeed(ctx context.Context) error {
 		}
 		f.filter, f.peerBuckets = filter, nil
 	}
-	page := &outgoingPage{isPushed: f.isPushing, isFirstSync: f.startsFirstSync(), hints: f.listDueHints()}
+	page := &outgoingPage{isPushed: f.isPushing, isFirstSync: f.startsFirstSync(), usesManifest: f.manifest != nil, hints: f.listDueHints()}
 	minEntryCount := 1
 	if page.isFirstSync {
 		minEntryCount = maxFirstSyncPages * f.engine.tuning.PageOffers
@@ -159,7 +162,8 @@ func (f *feedScanner) extendPage(ctx context.Context, page *outgoingPage) error 
 			isPushed := (f.isPushing || isAmended) && digest != 0 && f.isLackedByPeer(entry)
 			page.isPushed = page.isPushed || isPushed
 			isConflict := isPushed && idHashes(f.push.Edits).contains(entry.ID)
-			page.entries = append(page.entries, pageEntry{Entry: *entry, digest: digest, isPushed: isPushed, isConflict: isConflict})
+			_, heldGeneration := f.manifest.findState(entry)
+			page.entries = append(page.entries, pageEntry{Entry: *entry, digest: digest, isPushed: isPushed, isConflict: isConflict, heldGeneration: heldGeneration})
 		}
 	}
 	return nil
@@ -191,12 +195,20 @@ func (f *feedScanner) finishFeed(page *outgoingPage) {
 		return
 	}
 	page.skippedSum, f.skipped = f.skipped.sum, skippedStates{}
-	f.push.Base, f.push.Hint, f.isPushing = page.through, 0, true
+	f.push.Base, f.push.Hint, f.manifest, f.isPushing = page.through, 0, nil, true
 }
 
 // isSkipped tells that the peer's hint covers entry. The peer cannot vouch for a document that it has edited.
 func (f *feedScanner) isSkipped(entry *store.Entry) bool {
-	return f.push != nil && entry.Sequence <= f.push.Hint && !idHashes(f.push.Edits).contains(entry.ID)
+	return f.push != nil && f.isCoveredByHint(entry) && !idHashes(f.push.Edits).contains(entry.ID)
+}
+
+func (f *feedScanner) isCoveredByHint(entry *store.Entry) bool {
+	if f.manifest == nil {
+		return entry.Sequence <= f.push.Hint
+	}
+	isHeld, _ := f.manifest.findState(entry)
+	return isHeld
 }
 
 // selectDigest decides whether the peer needs to hear of an entry.
@@ -222,7 +234,7 @@ func (f *feedScanner) selectDigest(entry *store.Entry) (digest uint64, isOffered
 // isLackedByPeer guesses whether the state of entry is worth sending unasked.
 func (f *feedScanner) isLackedByPeer(entry *store.Entry) bool {
 	switch {
-	case entry.Sequence <= f.push.Hint, slices.Contains(f.peerOrigins, entry.Origin), f.servesGatewayStandbySync():
+	case f.isCoveredByHint(entry), slices.Contains(f.peerOrigins, entry.Origin), f.servesGatewayStandbySync():
 		return false
 	case !f.options.Linked || f.local.Peer || f.peer.DocumentCount == 0:
 		return true
@@ -330,7 +342,7 @@ func (f *feedScanner) followMerges() {
 
 // hasUrgentMerges tells that the catch-up needs a further page, which cannot name a state that a hint has skipped.
 func (f *feedScanner) hasUrgentMerges() bool {
-	return f.endSequence < f.announcedSequence.Load() && !f.hasHint && f.isPushing
+	return f.endSequence < f.announcedSequence.Load() && !f.skipsStates && f.isPushing
 }
 
 func (f *feedScanner) endScanDelay() { f.scanNeeded, f.scanTimer = true, nil }

@@ -52,6 +52,8 @@ type outgoingPage struct {
 	// The remaining fields are those of protocol.Changes, which carries the page if isPushed.
 	isPushed, isResent, isAbridged bool
 	base, skippedSum               uint64
+	// usesManifest tells that each entry has its own base.
+	usesManifest bool
 	// conflicts is not nil if the entries that are whole come first.
 	conflicts idHashes
 	hints     []protocol.Source
@@ -63,7 +65,12 @@ type pageEntry struct {
 	digest uint64
 	// isPushed tells that the peer probably lacks the state, and isConflict that it has edited the document.
 	isPushed, isConflict bool
+	// heldGeneration is as in delta.Options.
+	heldGeneration uint64
 }
+
+// hasBase tells that the peer holds earlier states of the entries.
+func (p *outgoingPage) hasBase() bool { return p.base > 0 || p.usesManifest }
 
 // computeThrough returns the position that the page has reached while rest is unsent.
 func (p *outgoingPage) computeThrough(rest []pageEntry) uint64 {

@@ -15,6 +15,8 @@ type DeltaRequest struct {
 	// OmitAfter and PeerHoldsLeaves are as in delta.Options. The latter applies to the state at Sequence.
 	OmitAfter       uint64
 	PeerHoldsLeaves bool
+	// HeldGeneration is as in delta.Options.
+	HeldGeneration uint64
 	// IsConflict tells that the receiver has edited the document.
 	IsConflict bool
 }
@@ -26,6 +28,7 @@ type DeltaOptions struct {
 	Base, PeerDocumentCount uint64
 	MaxEntryBytes           int
 	AbbreviatesPaths        bool
+	SendsStamps             bool
 	// OmitsUnuploaded leaves a document with ListUnuploadedBlobs to ReadTransfers.
 	OmitsUnuploaded bool
 }
@@ -37,7 +40,7 @@ type DeltaOptions struct {
 // left to ReadTransfers. For any other, t is as in ReadTransfers, but has no Data.
 func (h *Handle) ReadDeltas(encoder *delta.Encoder, requests []DeltaRequest, options DeltaOptions, visit func(index int, t Transfer, isEncoded bool) (more bool)) error {
 	source := h.newTransferSource(options.Scope)
-	entryOptions := delta.Options{Base: options.Base, PeerDocumentCount: options.PeerDocumentCount, MaxEntryBytes: options.MaxEntryBytes, OmitsRouting: h.omitsRouting}
+	entryOptions := delta.Options{Base: options.Base, PeerDocumentCount: options.PeerDocumentCount, MaxEntryBytes: options.MaxEntryBytes, OmitsRouting: h.omitsRouting, SendsStamps: options.SendsStamps}
 	keepsHistory := h.database.KeepsHistory()
 	err := h.database.read(func(r *reader) error {
 		for index := range requests {
@@ -52,12 +55,13 @@ func (h *Handle) ReadDeltas(encoder *delta.Encoder, requests []DeltaRequest, opt
 			var transfer Transfer
 			document := splitRecord(&stored).getDocument(request.ID, sequence)
 			entryOptions.OmitAfter, entryOptions.PeerHoldsLeaves = request.OmitAfter, request.PeerHoldsLeaves && sequence == request.Sequence
+			entryOptions.HeldGeneration = request.HeldGeneration
 			// A history finds the base of a conflict on the paths.
 			entryOptions.AbbreviatesPaths = options.AbbreviatesPaths && (!keepsHistory || !request.IsConflict && stored.Flags&layout.FlagConflicted == 0)
 			isEncoded := sequence != 0 && encoder.AppendEntry(&document, &entryOptions)
 			if isEncoded {
 				transfer = source.describeRecord(&stored, sequence)
-				transfer.IsDelta = encoder.WasHeld(options.Base)
+				transfer.IsDelta = encoder.WasHeld()
 			}
 			if !visit(index, transfer, isEncoded) {
 				break

@@ -145,6 +145,9 @@ func (x *blockExpansion) expandTarget(target *deltaTarget) (err error) {
 	r.loadedBytes += len(data)
 	if transfer, err := revtree.DecodeTransfer(data); err == nil {
 		*target.result = Incoming{ID: target.id, Transfer: data, Digest: transfer.Digest(), decoded: transfer}
+		if h.trustsLeaves() {
+			target.result.inheritedStamps = bytes.Clone(target.entry.GetInheritedStamps())
+		}
 		if !target.entry.IsWindow() && pointer.Payload == nil && h.database.engine.documents == nil {
 			target.result.source.sequence, target.result.source.payload = pointer.Sequence, bytes.Clone(stored.Payload)
 		}

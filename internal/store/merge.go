@@ -140,7 +140,7 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 	t.noteResult(c, merged)
 	t.noteFingerprints(c, transfer, batch, merged)
 	if merged.Changed {
-		c.mergedBy, c.hasOwnEdit = h, c.hasOwnEdit || !batch.FromUpstream
+		c.mergedBy, c.hasOwnEdit, c.inheritedStamps = h, c.hasOwnEdit || !batch.FromUpstream, nil
 		c.history.noteMerge(h, batch)
 		result.HasLiveConflict = hasMergeCandidate(c.state)
 	}
@@ -152,7 +152,7 @@ func (h *Handle) mergeTransfer(t *transaction, c *change, incoming *Incoming, ba
 		result.PreviousChannels = c.previous.Channels.GetCurrentChannels()
 	}
 	if (merged.Changed || c.refetch.action == refetchEndDispute) && h.convertDigest(c.state.Digest(), c.state.RoutingDigest()) == transfer.Digest() {
-		c.origin = batch.Origin
+		c.origin, c.inheritedStamps = batch.Origin, incoming.inheritedStamps
 	} else if merged.Changed && !batch.FromUpstream && transfer.HasLeavesOf(c.state) {
 		c.origin = DeriveAmendedOrigin(batch.Origin) // This node has issued an assignment, or added its dot to a leaf whose id it cannot verify.
 	}

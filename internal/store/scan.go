@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
@@ -288,7 +289,11 @@ func fillEntry(entry *Entry, h *layout.Header, decodeWinner bool) error {
 	entry.Deleted = h.Flags&layout.FlagDeleted != 0
 	entry.Departed = h.Flags&(layout.FlagDeparted|layout.FlagEvicted|layout.FlagHidden) != 0
 	entry.Dropped = !h.IsVisible()
-	if !decodeWinner || entry.Dropped {
+	if entry.Dropped {
+		return nil
+	}
+	entry.WinnerGeneration, _ = binary.Uvarint(h.Winner) // An encoded revision id starts with its generation.
+	if !decodeWinner {
 		return nil
 	}
 	var err error

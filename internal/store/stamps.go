@@ -89,16 +89,20 @@ func (t *transaction) appendNarrowPayload(dst []byte, c *change) []byte {
 	return t.appendStampedState(dst, c, splitPayload(c.previousPayload), func(dst []byte) []byte { return revtree.AppendState(dst, c.state) })
 }
 
-// appendStampedState stores no stamps for a document that some of its readers have not held before,
-// so that everything counts as changed by this commit.
+// appendStampedState stores no stamps, or only inherited ones, for a document that some of its readers have not held before,
+// so that for a position in the feed everything counts as changed by this commit.
 func (t *transaction) appendStampedState(dst []byte, c *change, previous narrowPayload, appendState func(dst []byte) []byte) []byte {
-	if previous.state == nil || c.isReplaced || c.next.LocalityKey != c.previous.LocalityKey || !c.isModified && previous.stamps == nil {
+	isNew := previous.state == nil || c.isReplaced || c.next.LocalityKey != c.previous.LocalityKey
+	if isNew && c.inheritedStamps == nil || !isNew && !c.isModified && previous.stamps == nil {
 		return appendState(dst)
 	}
 	start := len(dst) + stampedHeaderBytes
 	dst = appendState(append(append(dst, stampedMarker...), 0, 0, 0, 0))
 	state := dst[start:]
 	binary.LittleEndian.PutUint32(dst[start-4:], uint32(len(state)))
+	if isNew {
+		return t.alterStamps(layout.AppendField(dst, ""), func(dst []byte) []byte { return append(dst, c.inheritedStamps...) })
+	}
 	if !c.isModified {
 		return append(layout.AppendField(dst, ""), previous.stamps...) // A rewrite changes no leaf, and drops the fork.
 	}
@@ -109,9 +113,14 @@ func (t *transaction) appendStampedState(dst []byte, c *change, previous narrowP
 	if forkState, editSequence := t.selectFork(c, previous); forkState != nil {
 		fork = stamper.AppendReverse(binary.AppendUvarint(nil, editSequence), state, forkState)
 	}
-	dst = layout.AppendField(dst, fork)
-	stampsStart, document := len(dst), previous.getDocument(c.id, c.previous.Sequence)
-	dst = stamper.AppendStamps(dst, &document, state)
+	document := previous.getDocument(c.id, c.previous.Sequence)
+	return t.alterStamps(layout.AppendField(dst, fork), func(dst []byte) []byte { return stamper.AppendStamps(dst, &document, state) })
+}
+
+// alterStamps applies Options.AlterStamps to the output of appendStamps.
+func (t *transaction) alterStamps(dst []byte, appendStamps func(dst []byte) []byte) []byte {
+	stampsStart := len(dst)
+	dst = appendStamps(dst)
 	if alter := t.database.engine.store.options.AlterStamps; alter != nil {
 		alter(dst[stampsStart:])
 	}

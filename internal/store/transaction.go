@@ -54,6 +54,8 @@ type change struct {
 	state *revtree.State
 	// previousPayload is set if state was loaded from a narrow record.
 	previousPayload []byte
+	// inheritedStamps, if not nil, are the stamps of state on the server that has sent it.
+	inheritedStamps []byte
 	// previousWinner is the winner of state when it was loaded.
 	previousWinner revtree.Leaf
 	// evictedVersion is the version vector of an eviction marker.

@@ -156,6 +156,8 @@ type Entry struct {
 	// Winner is zero for an eviction marker, and may be zero with ScanOptions.SyncOnly.
 	Winner    revtree.RevisionID
 	LeafCount int
+	// WinnerGeneration is set even with ScanOptions.SyncOnly.
+	WinnerGeneration uint64
 	// Origin is the MergeBatch.Origin of the peer whose transfer had exactly this digest,
 	// or 0 after a local edit or a merge that differs from the transfer. DeriveAmendedOrigin has the exception.
 	Origin  uint64
@@ -289,6 +291,8 @@ type Incoming struct {
 	displaces revtree.Digest
 	// decoded, if not nil, is Transfer as ExpandDeltas has decoded it.
 	decoded *revtree.Transfer
+	// inheritedStamps, if not nil, are the sender's stamps of Transfer.
+	inheritedStamps []byte
 	// source is the record that ExpandDeltas read, which spares Merge a second read.
 	source struct {
 		sequence uint64

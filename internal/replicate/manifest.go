@@ -1,0 +1,125 @@
+package replicate
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/store"
+)
+
+// No position in a server's feed describes a tablet that has pulled elsewhere what this server got only later, because it
+// lagged or was replaced. Such a tablet sends a manifest of its states. The server skips those that match, as it does for a hint,
+// and the same sum verifies that. For each other document the generation of the tablet's winner selects the base of the delta.
+
+const (
+	// A key is the document's bucket, of manifestIDBits more bits than the length of the manifest has, and then a part of hashState.
+	manifestIDBits, manifestStateBits = 10, protocol.ManifestVerbatimBits - 10
+	// manifestHint is the PushRequest.Hint that accompanies a manifest. It is no position.
+	manifestHint = 1
+	// A manifest costs about as much as pushing one in documentsPerRepeatedState of the tablet's documents again.
+	documentsPerRepeatedState = 48
+	// maxSampleIDBytes keeps a Proposal within a request header.
+	maxSampleIDBytes = 128
+	sampleHashMask   = 1<<21 - 1
+)
+
+// A manifest ascends by key.
+type manifest []protocol.ManifestEntry
+
+func (m manifest) computeKey(id string, digest uint64) uint64 {
+	return uint64(locateBucket(id, len(m)<<manifestIDBits))<<manifestStateBits | hashState(id, digest)%(1<<manifestStateBits)
+}
+
+func buildManifest(states []store.Entry) manifest {
+	m := make(manifest, len(states))
+	for index := range states {
+		state := &states[index]
+		m[index] = protocol.ManifestEntry{Key: m.computeKey(state.ID, uint64(state.Digest)), WinnerGeneration: state.WinnerGeneration}
+	}
+	slices.SortFunc(m, func(a, b protocol.ManifestEntry) int { return cmp.Compare(a.Key, b.Key) })
+	return m
+}
+
+// findState tells whether the tablet probably holds the state of entry. Otherwise heldGeneration is that of its winner, or 0 if it lacks the document.
+func (m manifest) findState(entry *store.Entry) (isHeld bool, heldGeneration uint64) {
+	if len(m) == 0 || !isReconcilable(entry) {
+		return false, 0
+	}
+	sought := protocol.ManifestEntry{Key: m.computeKey(entry.ID, uint64(entry.Digest)), WinnerGeneration: entry.WinnerGeneration}
+	bucket := sought.Key >> manifestStateBits
+	start, _ := slices.BinarySearchFunc(m, bucket, func(e protocol.ManifestEntry, bucket uint64) int {
+		return cmp.Compare(e.Key>>manifestStateBits, bucket)
+	})
+	// The bound applies only to a manifest that no tablet has built.
+	const maxBucketLength = 8
+	for _, candidate := range m[start:min(len(m), start+maxBucketLength)] {
+		if candidate == sought {
+			return true, 0
+		}
+		if candidate.Key>>manifestStateBits == bucket && (heldGeneration == 0 || candidate.WinnerGeneration < heldGeneration) {
+			heldGeneration = candidate.WinnerGeneration
+		}
+	}
+	return false, heldGeneration
+}
+
+// canSendManifest is false in a resumed session, which must not spend a short connection on it.
+func (s *session) canSendManifest() bool {
+	return s.isClient && s.local.Role == tabletRole && !s.isResumed && s.canVerifyHint() && s.local.Capabilities.Has(protocol.CapabilityVersion6) &&
+		s.local.DocumentCount >= uint64(s.engine.tuning.ReconcileThreshold) //nolint:gosec // The threshold is positive.
+}
+
+// needsManifest requires a server that probably has all of the tablet's documents. With any other, the sum would fail.
+func (c *checkpointer) needsManifest(request *protocol.PushRequest) bool {
+	if c.proposal == nil || c.peer.AcceptsProposal || !c.canSendManifest() || !c.hasCapability(protocol.CapabilityVersion6) {
+		return false
+	}
+	return (c.peer.RequestsManifest || request.Hint == 0 && !hasPosition(c.cursors)) && c.peer.Coverage == nil &&
+		c.peer.DocumentCount >= uint64(c.engine.tuning.ReconcileThreshold) && len(FindMissingChannels(c.local.RequestedChannels, c.peer)) == 0 //nolint:gosec // The threshold is positive.
+}
+
+// listSamples returns some of the states that this tablet has pulled last, at growing distances from the latest.
+func (s *session) listSamples() (samples []protocol.Sample, _ error) {
+	end := s.database.DurableSequence()
+	if len(s.edits.entries) > 0 {
+		end = s.edits.entries[0].Sequence
+	}
+	for _, factor := range [protocol.MaxSamples]uint64{1, 2, 3, 5, 8, 13, 21, 34} {
+		distance := factor * max(1, s.local.DocumentCount/documentsPerRepeatedState)
+		if distance >= end {
+			break
+		}
+		page, err := s.options.Handle.Scan(store.ScanOptions{Cursors: []store.Cursor{{}}, Limit: 1, Descending: true, Before: end - distance, SyncOnly: true})
+		if err != nil || len(page.Entries) == 0 {
+			return samples, err
+		}
+		if entry := &page.Entries[0]; isReconcilable(entry) && len(entry.ID) <= maxSampleIDBytes {
+			samples = append(samples, protocol.Sample{ID: entry.ID, Hash: hashState(entry.ID, uint64(entry.Digest)) & sampleHashMask})
+		}
+	}
+	return samples, nil
+}
+
+// hasStalePosition tells that this server would push one of the samples of m, and so probably many states that the client holds.
+// hint is the result of translateProposal.
+func (s *session) hasStalePosition(m *protocol.Proposal, hint uint64) (isStale bool, _ error) {
+	if m == nil || len(m.Samples) == 0 || !s.peer.Receives || s.local.Coverage != nil || !s.hasCapability(protocol.CapabilityVersion6) {
+		return false, nil
+	}
+	position, index := hint, m.Select(s.local.Epochs)
+	if index >= 0 {
+		position = max(position, m.Positions[index].HighWatermark)
+	}
+	if index == 0 && m.Positions[0].Hint == 0 || position == 0 {
+		return false, nil // The client's latest pull was from this server, or it decides by itself.
+	}
+	ids := make([]string, len(m.Samples))
+	for index, sample := range m.Samples {
+		ids[index] = sample.ID
+	}
+	err := s.options.Handle.VisitEntries(ids, func(index int, entry *store.Entry) {
+		isStale = isStale || entry.Sequence > position && hashState(entry.ID, uint64(entry.Digest))&sampleHashMask == m.Samples[index].Hash
+	})
+	return isStale, err
+}
