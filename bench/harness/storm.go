@@ -55,6 +55,8 @@ type StormOptions struct {
 	// Duration is the interval within which all tablets reconnect.
 	Duration       time.Duration
 	IsThroughDepot bool
+	// IsRoaming, if not nil, adds tablets to ClassRoaming.
+	IsRoaming func(workload.Tablet) bool
 	// Link is each tablet's link. Outside a packet network, a TCP proxy models its delay and its rate.
 	Link packetnet.Profile
 	// OfflineDuration, if not zero, gives the tablets continuous links, and takes their network away for
@@ -163,7 +165,7 @@ func (s *Storm) classify(tablet workload.Tablet) Class {
 		return ClassPhotos
 	case tablet.IsNew:
 		return ClassNew
-	case tablet.IsRoaming:
+	case tablet.IsRoaming, s.options.IsRoaming != nil && !tablet.IsBusy && s.options.IsRoaming(tablet):
 		return ClassRoaming
 	case tablet.IsBusy:
 		return ClassBusy

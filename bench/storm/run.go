@@ -38,6 +38,8 @@ type run struct {
 	cores      coreAssignment
 	system     system
 	deployment *harness.Deployment
+	// wholeDeployment keeps deployment while that omits a lagging hub.
+	wholeDeployment *harness.Deployment
 	// hubLoads has the servers that this machine measures, keyed by their index in listServers.
 	hubLoads map[int]*harness.HubLoad
 	report   harness.Report
@@ -82,8 +84,10 @@ func (r *run) runPhases(ctx context.Context) error {
 		{"policy", r.setPolicy},
 		{"age", r.age},
 		{"index", r.createIndexes},
+		{"start lag", r.startHubLag},
 		{"load", func(ctx context.Context) error { return r.selectHubCrews().LoadDocuments(ctx) }},
 		{"prepare and edit", r.writeOfflineHistory},
+		{"end outage", r.endHubOutage},
 		{"restart", r.restartHubs},
 		{"settle", r.settle},
 		{"storm", r.measure},

@@ -43,6 +43,7 @@ type settings struct {
 	policy string
 	// hubFailure, if not empty, is how the first hub fails halfway through the arrivals.
 	hubFailure string
+	hubOutage  hubOutage
 	// offlineDuration and ageDays take effect in the scenarios that use them.
 	offlineDuration time.Duration
 	ageDays         int

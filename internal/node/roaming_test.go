@@ -33,7 +33,7 @@ func (h *roamingHistory) writeMissedStates(steps ...func()) {
 }
 
 func (h *roamingHistory) restartSecond() {
-	h.second.restartFrom(h.second.disk, h.second.Links()...)
+	h.second.restartFrom(h.second.disk, node.Link{Database: databaseName, Peers: buildURLs("hub")})
 	time.Sleep(time.Minute)
 }
 
@@ -124,7 +124,7 @@ func TestRoamingTabletKeepsItsDeltas(t *testing.T) {
 			h.writeHeldStates()
 			h.tablet.sync()
 			h.writeMissedStates()
-			depot.restartFrom(depot.disk, depot.Links()...)
+			depot.restartFrom(depot.disk, node.Link{Database: databaseName, Upstreams: buildURLs("hub")})
 			time.Sleep(time.Minute)
 			return "depot"
 		},
