@@ -289,7 +289,7 @@ func TestReverseDeltaRebuildsEarlierBytes(t *testing.T) {
 func FuzzBlock(f *testing.F) {
 	history := buildHistory(f, rand.New(rand.NewPCG(7, 7)), 30)
 	hub, held := history[len(history)-1], history[len(history)/2]
-	for _, options := range []Options{{}, {Base: held.document.Sequence}, {Base: held.document.Sequence, PeerDocumentCount: 9}, {Base: 1000}, {Base: 1000, AbbreviatesPaths: true}} {
+	for _, options := range []Options{{}, {Base: held.document.Sequence}, {Base: held.document.Sequence, PeerDocumentCount: 9}, {Base: 1000}, {Base: 1000, AbbreviatesPaths: true}, {SendsStamps: true}} {
 		block := hub.encode(options)
 		f.Add(block.Structure, block.Text, block.Verbatim)
 	}

@@ -131,7 +131,7 @@ func (m *Hello) transcode(c *codec) {
 		c.transcodeVarint(&epoch.FirstSequence)
 	})
 	c.transcodeVarint(&m.DocumentCount)
-	c.transcodeFlags(&m.RequestsManifest) // Releases before 0.6.0 ignore this field.
+	manifestBits := c.transcodeBits(uint64(m.RecentStateHash)<<1, &m.RequestsManifest) // Releases before 0.6.0 ignore this field.
 	hasCoverage := m.Coverage != nil
 	bits := uint64(m.SessionNumber)<<sessionNumberShift | uint64(m.Capabilities)<<capabilityShift
 	if m.NeedsWholeIDs {
@@ -140,7 +140,7 @@ func (m *Hello) transcode(c *codec) {
 	bits = c.transcodeBits(bits, &m.Sends, &m.Receives, &m.Continuous, &m.Peer, &m.Subscribed, &m.RolledBack, &m.Resumed, &hasCoverage, &m.SendsRequested, &m.AcceptsProposal, &m.HasChannelDigest, &m.HasOnDemandNodes, &m.HasCaughtUp, &m.KeepsHistory)
 	if c.decoding {
 		m.Capabilities, m.SessionNumber = Capabilities(bits%needsWholeIDsBit>>capabilityShift), uint32(bits>>sessionNumberShift)
-		m.NeedsWholeIDs = bits&needsWholeIDsBit != 0
+		m.NeedsWholeIDs, m.RecentStateHash = bits&needsWholeIDsBit != 0, uint32(manifestBits>>1)
 	}
 	c.transcodeChannels(&m.RequestedChannels)
 	c.transcodeChannels(&m.SentChannels)

@@ -54,6 +54,8 @@ type Hello struct {
 	Hint uint64
 	// RequestsManifest, from a server, tells that the Proposal's position precedes one of its samples.
 	RequestsManifest bool
+	// RecentStateHash, unless 0, identifies one of the latest states of a server for which a tablet has proposed no position.
+	RecentStateHash uint32
 	// HasChannelDigest tells that RequestedChannels holds, in hexadecimal, the SHA-256 of a Hello frame
 	// with the three lists. The peer may fetch that frame before it sends any other message.
 	HasChannelDigest bool

@@ -185,12 +185,10 @@ func (s *session) answerHello(ctx context.Context, proposal *protocol.Proposal) 
 		return err
 	}
 	local.Hint = s.translateProposal(proposal)
-	if local.RequestsManifest, err = s.hasStalePosition(proposal, local.Hint); err != nil {
+	if err := s.adviseManifest(proposal); err != nil {
 		return err
 	}
-	if local.RequestsManifest {
-		s.countEvent(EventStalePosition)
-	} else if subscribe := s.acceptProposal(proposal); subscribe != nil && local.Hint == 0 {
+	if subscribe := s.acceptProposal(proposal); subscribe != nil && local.Hint == 0 && !local.RequestsManifest {
 		local.AcceptsProposal, s.hasHint = true, subscribe.Push.Hint > 0
 		if err := s.queueSubscribe(subscribe); err != nil {
 			return err

@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"cmp"
+	"context"
 	"slices"
 
 	"github.com/portmere/coppice/internal/protocol"
@@ -19,6 +20,8 @@ const (
 	manifestHint = 1
 	// A manifest costs about as much as pushing one in documentsPerRepeatedState of the tablet's documents again.
 	documentsPerRepeatedState = 48
+	// It costs about as much as range digests and offers if one in documentsPerOfferedChange has changed.
+	documentsPerOfferedChange = 256
 	// maxSampleIDBytes keeps a Proposal within a request header.
 	maxSampleIDBytes = 128
 	sampleHashMask   = 1<<21 - 1
@@ -70,13 +73,26 @@ func (s *session) canSendManifest() bool {
 		s.local.DocumentCount >= uint64(s.engine.tuning.ReconcileThreshold) //nolint:gosec // The threshold is positive.
 }
 
-// needsManifest requires a server that probably has all of the tablet's documents. With any other, the sum would fail.
-func (c *checkpointer) needsManifest(request *protocol.PushRequest) bool {
-	if c.proposal == nil || c.peer.AcceptsProposal || !c.canSendManifest() || !c.hasCapability(protocol.CapabilityVersion6) {
-		return false
+// needsManifest follows the advice in the Hello of the server.
+func (c *checkpointer) needsManifest(ctx context.Context, request *protocol.PushRequest) (bool, error) {
+	peer := c.peer
+	switch {
+	case c.proposal == nil, peer.AcceptsProposal, !c.canSendManifest(), !c.hasCapability(protocol.CapabilityVersion6):
+		return false, nil
+	case peer.RequestsManifest:
+		return true, nil
+	case peer.RecentStateHash == 0, request.Hint > 0, hasPosition(c.cursors):
+		return false, nil
 	}
-	return (c.peer.RequestsManifest || request.Hint == 0 && !hasPosition(c.cursors)) && c.peer.Coverage == nil &&
-		c.peer.DocumentCount >= uint64(c.engine.tuning.ReconcileThreshold) && len(FindMissingChannels(c.local.RequestedChannels, c.peer)) == 0 //nolint:gosec // The threshold is positive.
+	lacksRecentState := true
+	_, err := c.scanChannels(ctx, c.options.Handle, peer.SentChannels, func(entry *store.Entry) {
+		lacksRecentState = lacksRecentState && hashRecentState(entry) != peer.RecentStateHash
+	})
+	return lacksRecentState, err
+}
+
+func hashRecentState(entry *store.Entry) uint32 {
+	return uint32(hashState(entry.ID, uint64(entry.Digest))) | 1
 }
 
 // listSamples returns some of the states that this tablet has pulled last, at growing distances from the latest.
@@ -101,25 +117,52 @@ func (s *session) listSamples() (samples []protocol.Sample, _ error) {
 	return samples, nil
 }
 
-// hasStalePosition tells that this server would push one of the samples of m, and so probably many states that the client holds.
-// hint is the result of translateProposal.
-func (s *session) hasStalePosition(m *protocol.Proposal, hint uint64) (isStale bool, _ error) {
-	if m == nil || len(m.Samples) == 0 || !s.peer.Receives || s.local.Coverage != nil || !s.hasCapability(protocol.CapabilityVersion6) {
-		return false, nil
+// adviseManifest sets the fields of a server's Hello from which a tablet decides on a manifest. m may be nil.
+// A server that lacks some of the tablet's documents sets none, because the sum would fail.
+func (s *session) adviseManifest(m *protocol.Proposal) (err error) {
+	local, peer := s.local, s.peer
+	if peer.Role != tabletRole || !peer.Receives || peer.Resumed || local.Coverage != nil || !s.hasCapability(protocol.CapabilityVersion6) ||
+		len(FindMissingChannels(peer.RequestedChannels, local)) > 0 ||
+		min(peer.DocumentCount, local.DocumentCount) < uint64(s.engine.tuning.ReconcileThreshold) { //nolint:gosec // The threshold is positive.
+		return nil
 	}
-	position, index := hint, m.Select(s.local.Epochs)
+	position, index := local.Hint, -1
+	if m != nil {
+		index = m.Select(local.Epochs)
+	}
 	if index >= 0 {
 		position = max(position, m.Positions[index].HighWatermark)
 	}
-	if index == 0 && m.Positions[0].Hint == 0 || position == 0 {
-		return false, nil // The client's latest pull was from this server, or it decides by itself.
+	switch {
+	case position == 0:
+		local.RecentStateHash, err = s.findRecentState()
+	case index != 0 || m.Positions[0].Hint > 0: // Otherwise the client's latest pull was from this server.
+		local.RequestsManifest, err = s.hasSampleAfter(m.Samples, position)
 	}
-	ids := make([]string, len(m.Samples))
-	for index, sample := range m.Samples {
+	if local.RequestsManifest {
+		s.countEvent(EventStalePosition)
+	}
+	return err
+}
+
+// findRecentState returns 0, or the hash of a state after which so few have changed that a tablet which holds it is better served by range digests.
+func (s *session) findRecentState() (hash uint32, _ error) {
+	limit := int(min(s.peer.DocumentCount, protocol.MaxManifestEntries)/documentsPerOfferedChange) + 1
+	page, err := s.options.Handle.Scan(store.ScanOptions{Cursors: buildCursors(s.local.SentChannels, nil), Limit: limit, Descending: true, SyncOnly: true})
+	if err != nil || len(page.Entries) == 0 {
+		return 0, err
+	}
+	return hashRecentState(&page.Entries[len(page.Entries)-1]), nil
+}
+
+// hasSampleAfter tells that a push from position would repeat one of samples, and so probably many states that the client holds.
+func (s *session) hasSampleAfter(samples []protocol.Sample, position uint64) (isFound bool, _ error) {
+	ids := make([]string, len(samples))
+	for index, sample := range samples {
 		ids[index] = sample.ID
 	}
 	err := s.options.Handle.VisitEntries(ids, func(index int, entry *store.Entry) {
-		isStale = isStale || entry.Sequence > position && hashState(entry.ID, uint64(entry.Digest))&sampleHashMask == m.Samples[index].Hash
+		isFound = isFound || entry.Sequence > position && hashState(entry.ID, uint64(entry.Digest))&sampleHashMask == samples[index].Hash
 	})
-	return isStale, err
+	return isFound, err
 }

@@ -153,7 +153,9 @@ func (r *receiver) startFeed(ctx context.Context, message *protocol.Subscribe) (
 	usesManifest := false
 	if push := message.Push; push != nil {
 		r.pages.pushed.acceptsReferences = push.AcceptsReferences
-		if usesManifest = r.checkpoint.needsManifest(push); usesManifest {
+		if usesManifest, err = r.checkpoint.needsManifest(ctx, push); err != nil {
+			return err
+		} else if usesManifest {
 			push.Hint, push.Base, push.Edits = manifestHint, 0, appendDeferredHashes(r.edits.listHashes(), r.checkpoint.checkpoint)
 		}
 		if push.Hint > 0 {
