@@ -71,6 +71,8 @@ var scenarios = []scenario{
 	{"starved-hub", "one hub runs for 5 ms of every 100 from halfway", func(s *settings) { s.hubFailure = string(harness.FaultStarve) }},
 	{"throttled-hub", "one hub runs for 10 ms of every 20 from halfway", func(s *settings) { s.hubFailure = string(harness.FaultThrottle) }},
 	{"silent-hub", "one hub's link drops every packet from halfway", func(s *settings) { s.hubFailure = silentFailure }},
+	{"lagging-hub", "one hub was down until the storm, and its region's tablets last synced with the other", func(s *settings) { s.useHubOutage(laggingHub) }},
+	{"replaced-hub", "one hub got an empty disk before the storm", func(s *settings) { s.useHubOutage(replacedHub) }},
 	{"depots", "tablets sync with their depots", func(s *settings) { s.storm.IsThroughDepot = true }},
 	{"large", "four 50,000-document first syncs and six stalled links as well", func(s *settings) {
 		s.fleet.LargeDocumentCount, s.usesLoopback = 50_000, true
@@ -131,6 +133,8 @@ func applyScenario(s settings, names string) (settings, error) {
 		return s, errors.New("-fleet has no depots, and the benchmark cannot fail its servers")
 	case s.rebuildsHub && (s.couchDB != "" || s.external.IsUsed() || !s.machines.IsSingle() || s.fleet.HubCount < 2):
 		return s, errors.New("the scenario rebuild needs at least 2 Coppice hubs, on this machine")
+	case s.hubOutage != 0 && (s.couchDB != "" || s.external.IsUsed() || !s.machines.IsSingle() || s.fleet.HubCount < 2 || s.fleet.HasGateways || hasDepots):
+		return s, errors.New("the scenarios lagging-hub and replaced-hub need at least 2 Coppice hubs on this machine, and no depots or shards")
 	case s.usesLoopback && (needsPackets || s.hasBareTransfers || !s.machines.IsSingle() && !s.external.IsUsed()):
 		return s, fmt.Errorf("scenario %s runs on loopback, which has no loss, breaks, continuous links, silent hub, -bare or -machines", names)
 	case s.hubFailure != "" && s.fleet.HubCount < 2:

@@ -57,7 +57,7 @@ func runSmallStorm(t *testing.T, machineCount int, arguments ...string) (report 
 func TestSmallStormsVerify(t *testing.T) {
 	binary, err := cluster.BuildBinary(t.Context(), t.TempDir())
 	require.NoError(t, err)
-	for _, arguments := range []string{"wan+rewrite -loopback", "kill-hub -loopback", "depots+one-member", "aged -age 3", "silent-hub+250B", "staggered+small-cache -loopback", "continuous-online -offline 100ms"} {
+	for _, arguments := range []string{"wan+rewrite -loopback", "kill-hub -loopback", "lagging-hub -loopback", "replaced-hub -loopback", "depots+one-member", "aged -age 3", "silent-hub+250B", "staggered+small-cache -loopback", "continuous-online -offline 100ms"} {
 		t.Run(arguments, func(t *testing.T) {
 			runSmallStorm(t, 1, append([]string{"-binary", binary, "-scenario"}, strings.Fields(arguments)...)...)
 		})
