@@ -29,8 +29,7 @@ Those hints arrive with a page at most once a minute, so the hub repeats what ch
 ## Not solved
 
 - **A catch-up by offers** carries no hints, so a tablet gets them with its next one.
-- **A replaced hub** has no stamps, so it can send no deltas.
-- **A hub that lagged** at the tablet's last sync merges the tablet's states later, in one run with newer ones. No position separates them; that needs the source's sequence in each feed entry.
+- **A replaced hub, and one that lagged,** have no position that describes the tablet. [Manifests](manifests.md) serve them.
 
 ## Wrong guess
 

@@ -24,8 +24,10 @@ func formatOrderID(index int) string {
 }
 
 // createOrders writes documents with two members that edits change, around 1,000 random bytes.
-func (f *resumeFixture) createOrders() {
-	edits := make([]store.Edit, orderCount)
+func (f *resumeFixture) createOrders() { f.createFirstOrders(orderCount) }
+
+func (f *resumeFixture) createFirstOrders(count int) {
+	edits := make([]store.Edit, count)
 	for index := range edits {
 		body := bytes.Replace(f.generateBody(1000), []byte(`"text"`), []byte(`"hub":0,"text"`), 1)
 		edits[index] = store.Edit{ID: formatOrderID(index), Body: append(body[:len(body)-1], `,"tablet":0}`...)}

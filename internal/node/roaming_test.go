@@ -8,6 +8,9 @@ import (
 	"github.com/portmere/coppice/test/require"
 )
 
+// roamingOrderCount exceeds the default of replicate.Tuning.ReconcileThreshold.
+const roamingOrderCount, missedCount, plainEditCount = 540, 160, 20
+
 // roamingHistory has the steps that every case of TestRoamingTabletKeepsItsDeltas takes, in this order.
 type roamingHistory struct {
 	*resumeFixture
@@ -15,20 +18,20 @@ type roamingHistory struct {
 }
 
 func (h *roamingHistory) writeHeldStates() {
-	h.createOrders()
-	h.editOrders(h.hub, "hub", changedCount/2, orderCount)
+	h.createFirstOrders(roamingOrderCount)
+	h.editOrders(h.hub, "hub", missedCount/2, 2*missedCount)
 	time.Sleep(5 * time.Second)
 }
 
 // writeMissedStates runs each of steps between two edits of the same orders.
 func (h *roamingHistory) writeMissedStates(steps ...func()) {
-	h.editOrders(h.hub, "hub", 0, changedCount)
-	h.editOrders(h.hub, "hub", 0, changedCount)
+	h.editOrders(h.hub, "hub", 0, missedCount)
+	h.editOrders(h.hub, "hub", 0, missedCount)
 	for _, step := range steps {
 		step()
 	}
-	h.editOrders(h.hub, "hub", 0, changedCount)
-	h.editOrders(h.tablet, "tablet", changedCount-10, changedCount+20)
+	h.editOrders(h.hub, "hub", 0, missedCount)
+	h.editOrders(h.tablet, "tablet", missedCount-10, missedCount+plainEditCount)
 	time.Sleep(5 * time.Second)
 }
 
@@ -53,14 +56,13 @@ func measureRoaming(t *testing.T, prepare func(h *roamingHistory) (target string
 		roundTripCount, byteCount = f.measureCatchUp()
 		time.Sleep(5 * time.Second)
 		f.requireConverged()
-		f.tablet.requireGenerations(formatOrderID(changedCount-1), 5, 3)
+		f.tablet.requireGenerations(formatOrderID(missedCount-1), 5, 3)
 		f.requireCatchUpCost(2, 4000)
 	})
 	return roundTripCount, byteCount
 }
 
 func TestRoamingTabletKeepsItsDeltas(t *testing.T) {
-	t.Parallel()
 	_, checkpointBytes := measureRoaming(t, func(h *roamingHistory) string {
 		h.writeHeldStates()
 		h.tablet.sync()
@@ -130,11 +132,12 @@ func TestRoamingTabletKeepsItsDeltas(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			roundTripCount, byteCount := measureRoaming(t, prepare)
 			t.Logf("%.2f round trips and %d bytes; %d with a checkpoint", roundTripCount, byteCount, checkpointBytes)
-			if roundTripCount > 3.1 || byteCount > checkpointBytes*14/10 {
-				t.Errorf("the catch-up took %.2f round trips and %d bytes, expected at most 3 and 1.4 times %d", roundTripCount, byteCount, checkpointBytes)
+			// An offline edit of a document that the server has not changed costs an offer and a request. A whole body costs 1,000 bytes.
+			const manifestEntryBytes, offerBytes = 5, 150
+			if maxByteCount := checkpointBytes + roamingOrderCount*manifestEntryBytes + plainEditCount*offerBytes; roundTripCount > 3.1 || byteCount > maxByteCount {
+				t.Errorf("the catch-up took %.2f round trips and %d bytes, expected at most 3 and %d", roundTripCount, byteCount, maxByteCount)
 			}
 		})
 	}
