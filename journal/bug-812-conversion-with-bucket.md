@@ -1,15 +1,16 @@
-# Bug 812: `fleet shard` wrote a gateway's configuration that could not start
+# Bug 812: hubs with a bucket could not be converted to shards
 
 **Found by** a tester model, with `conversion_fails_with_bucket.py`.
 
 **How it showed.** A hub with `[object_storage]` failed at step 3 of the conversion, after the new hubs had started.
 
-**Cause.** Only a hub may have a bucket, and the command checked nothing.
+**Cause.** Only a hub could have a bucket, and a former hub becomes a gateway.
 
-**Fix.** The command refuses before it changes anything, if the running hub or a configuration in the fleet's directory has a bucket. It names the existing way back to files.
+**First fix.** The command refused such hubs. They had to restore a full backup onto their disks first, which is what a bucket exists to avoid.
 
-**Not done.** A gateway with a bucket would avoid that step. The deletion of objects waits for a peer or a backup, and a gateway has neither, so that needs a new rule.
+**Fix.** A gateway may have a bucket, unless it holds attachments on demand. The deletion of an object waits for a peer. For a gateway, that is the earliest time at which each shard's hub had all its changes (`getPeerCoverageTime`).
 
-**Left.** The command does not see a bucket that only the other hub has, if that hub's directory has been moved.
+**Left.** The command cannot read the configuration of a hub whose directory has been moved, so that `gateway.toml` lacks the section. On real processes, the conversion then waited, and did not complete without the photos.
+The simulation has no gateway with a bucket.
 
-**Tests.** `TestConversionRefusesAHubWithABucket`. `TestConversionAcceptsAHubWithABucket` is expected to fail.
+**Test.** `TestConversionAcceptsAHubWithABucket`, which now runs the whole conversion.

@@ -27,9 +27,6 @@ const (
 	firstGatewayPair  = "pair-1"
 )
 
-var errConversionWithBucket = errors.New("a hub has an [object_storage] section, but a gateway keeps its attachments in its data directory: " +
-	"first restore a full backup of each hub without that section, and then give the section to the new hubs")
-
 func newFleetShardCommand(g *globalOptions) *cobra.Command {
 	var hubAddresses []string
 	var shardCount int
@@ -93,14 +90,9 @@ func newFleetShardCommand(g *globalOptions) *cobra.Command {
 
 // checkConvertible refuses a running hub that holds what a gateway would not pass to the shards of database.
 func (g *globalOptions) checkConvertible(ctx context.Context, database string) error {
-	var status struct {
-		ObjectStorage any `json:"object_storage"`
-	}
 	var names []string
-	if err := cmp.Or(g.callServer(ctx, http.MethodGet, "/_status", nil, &status), g.callServer(ctx, http.MethodGet, "/_all_dbs", nil, &names)); err != nil {
+	if err := g.callServer(ctx, http.MethodGet, "/_all_dbs", nil, &names); err != nil {
 		return err
-	} else if status.ObjectStorage != nil {
-		return newExitError(exitUsage, "%w", errConversionWithBucket)
 	}
 	if others := slices.DeleteFunc(names, func(name string) bool { return name == database || store.IsSystemDatabase(name) }); len(others) > 0 {
 		return newExitError(exitUsage, "the hub has the databases %q besides %q, which would stay on a gateway without a backup; move them to another fleet, or delete them", others, database)
@@ -134,14 +126,8 @@ func (f *fleetDirectory) planConversion(shardCount int, hubs []listedNode, direc
 	configs := map[string][]byte{}
 	for _, hub := range formerHubs {
 		gateway := listedNode{Credential: auth.Credential{Name: hub.Name, Role: auth.RoleHub}, address: hub.Address, placement: f.findServer(hub.Name).placement}
-		hasBucket := false
-		content, err := editConfig(filepath.Join(f.path, hub.Name, nodeConfigFile), func(settings *config.Config) {
-			hasBucket = settings.ObjectStorage != config.ObjectStorage{}
-			f.applyShardMap(settings, gateway)
-		})
-		if hasBucket {
-			err = errConversionWithBucket
-		} else if errors.Is(err, fs.ErrNotExist) { // The directory has been moved to its machine.
+		content, err := editConfig(filepath.Join(f.path, hub.Name, nodeConfigFile), func(settings *config.Config) { f.applyShardMap(settings, gateway) })
+		if errors.Is(err, fs.ErrNotExist) { // The directory has been moved to its machine.
 			content, err = toml.Marshal(f.buildConfig(gateway, 0))
 		}
 		if configs[hub.Name] = content; err != nil {

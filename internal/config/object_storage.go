@@ -3,6 +3,7 @@ package config
 import (
 	"cmp"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 	"github.com/portmere/coppice/internal/remote"
 )
 
-// ObjectStorage names an S3-compatible bucket for a hub's attachments. The zero value selects the data directory.
+// ObjectStorage names an S3-compatible bucket for the attachments of a hub or gateway. The zero value selects the data directory.
 type ObjectStorage struct {
 	Endpoint      string `toml:"endpoint,omitempty"`
 	Bucket        string `toml:"bucket,omitempty"`
@@ -40,8 +41,10 @@ func (c *Config) ValidateObjectStorage() error {
 	}
 	endpoint, err := remote.ParseURL(o.Endpoint)
 	switch {
-	case c.Role != "hub":
-		return newError("object_storage", "allowed only with the role hub, but the role is %q", c.Role)
+	case c.Role != "hub" && c.Role != RoleGateway:
+		return newError("object_storage", "allowed only with the role hub or gateway, but the role is %q", c.Role)
+	case slices.ContainsFunc(c.Links, func(link Link) bool { return link.OnDemand }):
+		return newError("object_storage", "not allowed with link.on_demand")
 	case err != nil || endpoint.User != nil || strings.Trim(endpoint.Path, "/") != "":
 		return newError("object_storage.endpoint", "expected a URL without credentials or a path, such as https://s3.example.com")
 	case endpoint.Scheme == "http" && !remote.IsLoopbackHost(endpoint.Hostname()):

@@ -171,9 +171,13 @@ func (h *databaseHandler) ensureFullCommit() error {
 	if err := h.handle.Database().WaitUntilDurable(); err != nil {
 		return err
 	}
-	return h.sendCommitResult(h.formatIncarnationID())
+	return h.sendJSON(http.StatusCreated, commitResult{true, h.formatIncarnationID(), h.handle.Database().GetPeerIncarnationCount()})
 }
 
-func (e *exchange) sendCommitResult(incarnationID string) error {
-	return e.sendText(http.StatusCreated, `{"ok":true,"instance_start_time":"`+incarnationID+"\"}\n")
+// commitResult is the body of POST /{db}/_ensure_full_commit.
+type commitResult struct {
+	IsOK          bool   `json:"ok"`
+	IncarnationID string `json:"instance_start_time"`
+	// PeerIncarnationCount is set only by the replica of a shard.
+	PeerIncarnationCount uint64 `json:"peer_incarnation_count,omitzero"`
 }

@@ -102,6 +102,12 @@ func (e *exchange) checkPushStart(name string, body []byte, hasRevision bool, wr
 		Sequence   jsontext.Value `json:"last_seq"`
 	}
 	audits, key := e.server.missingCheckpoints.audits, e.computeCheckpointKey(name)
+	// The incarnation of a sharded database changes while it serves, so the read may have preceded that.
+	if e.scope != nil && name == e.documentID {
+		if _, _, err := e.readLocalDocument(); errors.Is(err, errMissing) || errors.Is(err, store.ErrNotFound) {
+			audits.ContainsOrAdd(key, &checkpointAudit{missingTime: time.Now()})
+		}
+	}
 	audit, found := audits.Peek(key)
 	if !found || json.Unmarshal(body, &checkpoint) != nil || checkpoint.Replicator != "pouchdb" || checkpoint.Sequence.Kind() != '0' {
 		return write()

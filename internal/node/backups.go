@@ -51,12 +51,17 @@ func (n *Node) getPeerCoverageTime(name string) time.Time {
 	if l == nil {
 		return time.Time{}
 	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.advanceCompletionLocked(); l.stored.LastComplete.After(time.Now()) { // The clock was set back.
+	var times []time.Time
+	for _, member := range l.members { // A gateway has one for each shard.
+		member.mutex.Lock()
+		member.advanceCompletionLocked()
+		times = append(times, member.stored.LastComplete)
+		member.mutex.Unlock()
+	}
+	if slices.MaxFunc(times, time.Time.Compare).After(time.Now()) { // The clock was set back.
 		return time.Time{}
 	}
-	return l.stored.LastComplete
+	return slices.MinFunc(times, time.Time.Compare)
 }
 
 // ListDatabasesAwaitingBackup names the databases of the only hub in which drops wait for a backup.

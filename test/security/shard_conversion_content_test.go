@@ -3,14 +3,10 @@ package security_test
 import (
 	"fmt"
 	"net/http"
-	"os"
-	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/internal/cluster"
-	"github.com/portmere/coppice/test/clustertest"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -49,19 +45,5 @@ func TestConversionCarriesAdminPasswordsAndPassesAMissingAttachment(t *testing.T
 		for _, name := range []string{"early", "late"} {
 			f.waitForLogin(hub, client.Options{User: name, Password: password}, 0)
 		}
-	}
-}
-
-func TestConversionRefusesAHubWithABucket(t *testing.T) {
-	t.Parallel()
-	f := startSecuredFleet(t)
-	path := filepath.Join(f.directory, f.hub2.Name, "coppice.toml")
-	settings := f.hub2.Config
-	settings.ObjectStorage.Endpoint, settings.ObjectStorage.Bucket = "https://objects.example", "photos"
-	require.NoError(t, settings.WriteFile(path))
-	output, err := clustertest.NewCommand(t, "fleet", "shard", f.directory, "--shards", "2",
-		"--hub", "east=hub-3.example:5984", "--hub", "west=hub-4.example:5984", "--config", f.hub1.ConfigPath()).CombinedOutput()
-	if _, statError := os.Stat(filepath.Join(f.directory, "hub-3")); err == nil || statError == nil || !strings.Contains(string(output), "[object_storage]") {
-		t.Errorf("fleet shard = %v, %q; expected a refusal that names the section, and no new directory", err, output)
 	}
 }
