@@ -193,7 +193,7 @@ var probeQueries = []string{
 	"conflicts=true&attachments=true&revs=true", "attachments=true&revs=true&latest=true",
 	"channels=depot-1&include_docs=true", `channels=["*"]&include_docs=true`, "startkey_docid=ID&endkey_docid=ID",
 	"filter=_doc_ids", "filter=_selector", "filter=_channel&channels=depot-1", "channel=depot-1",
-	"id=ID&length=1&sha256=" + strings.Repeat("ab", 32),
+	"id=ID&length=1&sha256=" + strings.Repeat("ab", 32), "key=00&time=1",
 }
 
 // visitProbes calls visit with every probe of every route that a caller with a grant may use.
