@@ -225,9 +225,10 @@ func (g *sessionGroup) combineReports() (combined loadReport, isKnown bool) {
 }
 
 // listRedirectable returns the catch-ups that have not been redirected, and whose clients take the flags of a heartbeat.
+// It omits resumed ones, whose progress is a checkpoint with this hub.
 func (g *sessionGroup) listRedirectable() (sessions []*session) {
 	for s := range g.catchUps {
-		if s.load.redirectTime.Load() == nil && notify.IsClosed(s.established) && !notify.IsClosed(s.caughtUp) && s.takesHeartbeatFlags() {
+		if s.load.redirectTime.Load() == nil && notify.IsClosed(s.established) && !notify.IsClosed(s.caughtUp) && s.takesHeartbeatFlags() && !s.isResumed {
 			sessions = append(sessions, s)
 		}
 	}

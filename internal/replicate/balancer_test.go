@@ -31,6 +31,8 @@ type hubPair struct {
 	// syncs counts the running syncs of tablets.
 	syncs       sync.WaitGroup
 	tabletCount int
+	// isResumed marks the sessions of new tablets as resumed.
+	isResumed bool
 }
 
 type pairedHub struct {
@@ -40,6 +42,7 @@ type pairedHub struct {
 	isStarved, isUnready, isRefusing atomic.Bool
 	// dialCount and completedCount cover tablets.
 	dialCount, completedCount atomic.Int64
+	dialDuration              time.Duration
 }
 
 func runWithHubPair(t *testing.T, test func(*hubPair)) {
@@ -90,15 +93,15 @@ func (p *hubPair) openStream(h *pairedHub, options Options) net.Conn {
 	return client
 }
 
-// occupySlots makes all work of tablets wait until release is called.
-func (p *hubPair) occupySlots(h *pairedHub) (release func()) {
-	slotCount := h.engine.scheduler.GetInitialSlotCount()
+// occupySlots makes the units of engine wait until release is called.
+func (p *hubPair) occupySlots(engine *Engine) (release func()) {
+	slotCount := engine.scheduler.GetInitialSlotCount()
 	for range slotCount {
-		require.NoError(p.t, h.engine.scheduler.Acquire(p.ctx, scheduler.Live, time.Now()))
+		require.NoError(p.t, engine.scheduler.Acquire(p.ctx, scheduler.Live, time.Now()))
 	}
 	return func() {
 		for range slotCount {
-			h.engine.scheduler.Release()
+			engine.scheduler.Release()
 		}
 	}
 }
@@ -113,8 +116,12 @@ func (p *hubPair) startSyncs(count int, hubs ...*pairedHub) (clients []*Client) 
 		for _, h := range hubs {
 			client.Servers = append(client.Servers, Server{Name: h.options.Name, Connect: func(context.Context) (transport.Connection, error) {
 				h.dialCount.Add(1)
+				time.Sleep(h.dialDuration)
 				return transport.WrapStream(p.openStream(h, h.buildTabletOptions())), nil
 			}})
+		}
+		if p.isResumed {
+			loadResumeFlag(client.Servers, &options).setValue(0, true, true)
 		}
 		clients = append(clients, client)
 		p.syncs.Go(func() {
@@ -149,7 +156,7 @@ func (p *hubPair) requireCount(name string, actual *atomic.Int64, expected int64
 
 func TestQueuedTabletsMoveToAnIdlePeer(t *testing.T) {
 	runWithHubPair(t, func(p *hubPair) {
-		release := p.occupySlots(p.a)
+		release := p.occupySlots(p.a.engine)
 		clients := p.startSyncs(12, p.a, p.b)
 		time.Sleep(time.Second)
 		p.requireCount("syncs completed by b", &p.b.completedCount, 12-imbalanceMargin)
@@ -167,8 +174,8 @@ func TestQueuedTabletsMoveToAnIdlePeer(t *testing.T) {
 func TestQueuedTabletsMoveOnlyUntilTheQueuesAreBalanced(t *testing.T) {
 	for _, test := range []struct{ countAtA, countAtB, expectedMoveCount int }{{12, 12, 0}, {12, 5, 0}, {20, 0, 6}} {
 		runWithHubPair(t, func(p *hubPair) {
-			defer p.occupySlots(p.a)()
-			defer p.occupySlots(p.b)()
+			defer p.occupySlots(p.a.engine)()
+			defer p.occupySlots(p.b.engine)()
 			p.startSyncs(test.countAtA, p.a, p.b)
 			p.startSyncs(test.countAtB, p.b, p.a)
 			time.Sleep(30 * time.Second)
@@ -180,7 +187,7 @@ func TestQueuedTabletsMoveOnlyUntilTheQueuesAreBalanced(t *testing.T) {
 
 func TestTabletsLeaveAStarvedHubByTheReportOfItsPeer(t *testing.T) {
 	runWithHubPair(t, func(p *hubPair) {
-		defer p.occupySlots(p.a)()
+		defer p.occupySlots(p.a.engine)()
 		p.startSyncs(1, p.a, p.b)
 		time.Sleep(time.Second)
 		p.a.isStarved.Store(true)
@@ -192,7 +199,7 @@ func TestTabletsLeaveAStarvedHubByTheReportOfItsPeer(t *testing.T) {
 func TestTabletsStayBesideAPeerThatIsStarvedOrUnready(t *testing.T) {
 	for _, isStarved := range []bool{true, false} {
 		runWithHubPair(t, func(p *hubPair) {
-			defer p.occupySlots(p.a)()
+			defer p.occupySlots(p.a.engine)()
 			p.a.isStarved.Store(true)
 			p.b.isStarved.Store(isStarved)
 			p.b.isUnready.Store(!isStarved)
@@ -205,7 +212,7 @@ func TestTabletsStayBesideAPeerThatIsStarvedOrUnready(t *testing.T) {
 
 func TestRedirectedTabletReturnsOnceIfThePeerRefusesIt(t *testing.T) {
 	runWithHubPair(t, func(p *hubPair) {
-		defer p.occupySlots(p.a)()
+		defer p.occupySlots(p.a.engine)()
 		p.a.isStarved.Store(true)
 		p.b.isRefusing.Store(true)
 		p.startSyncs(1, p.a, p.b)
@@ -214,5 +221,33 @@ func TestRedirectedTabletReturnsOnceIfThePeerRefusesIt(t *testing.T) {
 		time.Sleep(30 * time.Second)
 		p.requireCount("dials of a", &p.a.dialCount, 4)
 		p.requireCount("dials of b", &p.b.dialCount, 2)
+	})
+}
+
+func TestResumedCatchUpsStayInTheQueue(t *testing.T) {
+	runWithHubPair(t, func(p *hubPair) {
+		defer p.occupySlots(p.a.engine)()
+		p.isResumed = true
+		p.startSyncs(6, p.a, p.b)
+		time.Sleep(30 * time.Second)
+		p.requireCount("dials of b", &p.b.dialCount, 0)
+	})
+}
+
+func TestRedirectedTabletStaysIfItsFirstPageArrivesDuringTheDial(t *testing.T) {
+	runWithHubPair(t, func(p *hubPair) {
+		_, err := p.a.options.Handle.Write([]store.Edit{{ID: "order", Body: []byte(`{}`)}})
+		require.NoError(t, err)
+		p.b.dialDuration = time.Second
+		release := p.occupySlots(p.a.engine)
+		clients := p.startSyncs(3, p.a, p.b)
+		time.Sleep(p.b.dialDuration / 2)
+		p.requireCount("dials of b", &p.b.dialCount, 1)
+		for _, client := range clients { // The page arrives, but is not merged.
+			time.AfterFunc(2*p.b.dialDuration, p.occupySlots(client.Engine))
+		}
+		release()
+		p.syncs.Wait()
+		p.requireCount("syncs completed by a", &p.a.completedCount, 3)
 	})
 }

@@ -31,6 +31,7 @@ type silenceMonitor struct {
 	requestTime        time.Time
 	hasBufferedRequest bool
 	isInFrame          bool
+	hasPage            bool
 	reported           silence
 	// responseDelay is the time of the upgrade or, if that carried no Hello, of the first read. Unlike the
 	// handshakes, it includes what lies behind a proxy. It and reconnectWindow are 0 until they are known.
@@ -46,7 +47,9 @@ type silence struct {
 	// idleInterval is the heartbeat interval of a session that has caught up, or 0.
 	idleInterval time.Duration
 	// isRoutine tells that only such a heartbeat is due.
-	isRoutine, hasHello            bool
+	isRoutine, hasHello bool
+	// hasPage tells that the server has begun to send its feed.
+	hasPage                        bool
 	responseDelay, reconnectWindow time.Duration
 	heartbeatTime                  time.Time
 	heartbeat                      protocol.Heartbeat
@@ -86,7 +89,7 @@ func (m *silenceMonitor) getSilence() silence {
 
 func (m *silenceMonitor) computeSilence() silence {
 	s := silence{startTime: cmp.Or(m.waitTime, time.Now()), hasHello: m.interval > 0, responseDelay: m.responseDelay, reconnectWindow: m.reconnectWindow}
-	s.heartbeatTime, s.heartbeat = m.heartbeatTime, m.heartbeat
+	s.heartbeatTime, s.heartbeat, s.hasPage = m.heartbeatTime, m.heartbeat, m.hasPage
 	if m.raw != nil {
 		s.startTime = selectLater(s.startTime, m.raw.GetArrivalTime())
 	}
@@ -136,6 +139,10 @@ func (m *silenceMonitor) endRead() {
 // recordMessage follows the last byte of a frame.
 func (m *silenceMonitor) recordMessage(message protocol.Message) {
 	m.update(func() {
+		switch message.(type) {
+		case *protocol.Segment, *protocol.Changes, *protocol.Offers:
+			m.hasPage = true
+		}
 		heartbeat, isHeartbeat := message.(*protocol.Heartbeat)
 		m.recordFrame(isHeartbeat)
 		if isHeartbeat {

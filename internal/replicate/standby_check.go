@@ -86,11 +86,11 @@ func (w *watchdog) compareServers(ctx context.Context, current silence) error {
 }
 
 // leaveSlowServer ends a catch-up that its server has redirected, if a server that the round has left connects.
-// It tries once in a round. A catch-up that has got past the queue stays, unless the server is slow.
+// It tries once in a round. A catch-up whose first page has begun to arrive stays, unless the server is slow.
 func (w *watchdog) leaveSlowServer(ctx context.Context, current silence) error {
 	c := w.client
 	shouldStay := func() bool {
-		return w.session.getProgress().hasSettled || !current.heartbeat.IsSlow && w.session.hasAdvanced.Load()
+		return w.session.getProgress().hasSettled || !current.heartbeat.IsSlow && w.session.connection.monitor.getSilence().hasPage
 	}
 	if !current.heartbeat.HasTimelyPeer || c.hasAvoidedSlowServer || shouldStay() {
 		return nil
