@@ -80,7 +80,7 @@ On the fake clock, a first edit in an otherwise silent fleet takes 420 ms throug
 - Run `bench connected -tablets 4000 -edits 300` with each `-fault` on an idle machine, beside the same build without standbys, and find what delays the moves. Also compare its reconnect phase, whose catch-up p99 ranged from 0.05 to 59 s with the load.
 - A hub that stalls for 150 ms loses the clients that write just then. On the overloaded machine, 2 to 12% of the tablets moved without a fault during a reconnect of everyone.
   Since then a hub gets three times as long as its standby took, which is not measured.
-- One tablet of 40 still waited 3.5 s for a slow disk in a storm. The cause is not known. A guess: a page counts as sent before its records are read, so the slow hub takes its peer for late.
+- One tablet of 40 still waited 3.5 s for a slow disk in a storm. The cause is not known. A guess: a page counts as sent before its records are read, so the slow hub takes its peer for late. See [load-balancing.md](load-balancing.md).
 - A tablet behind a depot has no standby, so a paused depot still costs an idle tablet 20 s. The clients of gateways have none either. The links of a gateway do: see [shard-cost.md](shard-cost.md).
 - Not measured: 15,000 tablets; 4,000 tablets with 3,000 documents a crew; the faults on a shaped link; hubs on cores of their own; three alternating runs of each figure.
 - The simulation pauses processes and stalls disks, and a paused process afterwards reports starvation. It does not slow a process down, and checks no latency.
