@@ -28,7 +28,7 @@ In small storms a starved hub and a slow disk each gave a p99 of 3.5 s, for an u
 - The bound is a ratio of queue lengths, so it needs no estimate of either hub's capacity. The factor of two is the hysteresis: after a move the queues are 2 to 1, and a move back needs 1 to 2.
 - A redirected session counts toward the peer's queue until it has left, so the delay of a move causes no overshoot.
 - Only tablets for which no unit has run leave a queue, newest first. A depot's move reads 40,000 documents, so it leaves only a slow hub.
-- A resumed catch-up is not sent away from its checkpoint, and a tablet stays if its first page arrives during the dial. On a slow link either move would cost more than the wait.
+- A queue does not send a resumed catch-up away from its checkpoint, and a tablet stays if its first page arrives during the dial. On a slow link either move would cost more than the wait.
 - Pings and reports bypass the sender, which may wait for the disk. They use both sessions between the hubs, since the reader of one may wait for its receiver.
 - An idle hub may be idle because it is not ready. It then reports itself slow.
 
@@ -64,12 +64,15 @@ The first of the `-steps` only lets the fault begin.
 With hubs of two cores and 66 tablets a second, which the throttled hub could almost carry, p99 was 0.56, 0.68 and 0.49 s before, and 0.62, 0.70 and 0.44 after. A net 5 to 11 tablets of 400 moved.
 Two pairs with `small-cache` and hubs of one core, on the loaded machine, gave 4.1 and 7.4 s before and 6.1 and 4.0 after: only noise.
 
+**Both hubs busy.** In `-scenario burst+uniform -tablets 60 -new 0 -hub-cores 1`, each hub served 30 tablets in every run, with the same bytes. The slowest took 1.71, 2.06 and 2.00 s before,
+and 1.60, 1.48 and 1.75 after. These runs and those with `small-cache` include 79441572.
+
 **The cost of a move.** Beside the starved hub, tablets that moved took 157 to 169 KB, and those that did not 159 to 175. Hub CPU per catch-up stayed within its noise.
 These hints were all right. A tablet with a stale hint pays what a roaming one does, and moving makes more tablets roam.
 
 ## What stands in the way
 
-- **Half speed misses 1 s near the joint capacity.** At 46 tablets a second the healthy hub's slowest tablet takes 1.1 s too, so no rule would have met the target in that storm.
+- **Half speed misses 1 s near the joint capacity.** At 46 tablets a second the healthy hub's slowest tablet takes 1.1 s too, so moving more tablets would not have met the target in that storm.
   The throttled hub's slowest still take 1.6 to 2.7 times as long. The rule allows that: twice the queue at half the speed is four times the wait.
   Comparing expected waits would narrow it, but needs each hub's service rate. It was not built.
 - **The queue length is a noisy sample.** It omits sessions between two units. In a trace of a hub with one core, it ranged from 1 to 11 while 9 to 16 catch-ups were open.
