@@ -142,3 +142,23 @@ func TestRoamingTabletKeepsItsDeltas(t *testing.T) {
 		})
 	}
 }
+
+// The tablet knows no other server than the hub, so it proposes one position and no hint.
+func TestLaggingDepotOfASingleHubSendsDeltas(t *testing.T) {
+	runResumeTest(t, func(f *resumeFixture) {
+		depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub")})
+		f.writeDocuments(f.hub, 300, 10, 0)
+		time.Sleep(2 * time.Minute)
+		depot.stop()
+		h := &roamingHistory{resumeFixture: f}
+		h.writeHeldStates()
+		f.tablet.sync()
+		h.writeMissedStates()
+		depot.restartFrom(depot.disk, node.Link{Database: databaseName, Upstreams: buildURLs("hub")})
+		time.Sleep(time.Minute)
+		f.tablet.setUpstream("depot")
+		f.requireCatchUpCost(3, roamingOrderCount*maxDeltaBytes)
+		time.Sleep(5 * time.Second)
+		f.requireConverged()
+	})
+}

@@ -52,7 +52,6 @@ func buildSampleMessages() []Message {
 		&Resend{EntryNumbers: []uint64{0, 70}},
 		&Subscribe{Push: &PushRequest{Base: 1, Hint: 2, Edits: []uint64{3, 4}, AcceptsReferences: true}},
 		&Proposal{Request: PushRequest{AcceptsReferences: true}, Positions: []ProposedPosition{{Source{1, 2, 3}, 4, []Cursor{{"crew-1", 4}}}}},
-		&Proposal{Positions: []ProposedPosition{{Source{1, 2, 3}, 4, nil}}, Samples: []Sample{{"order-1", 5}, {"order-2", 6}}},
 		&Subscribe{Push: &PushRequest{Hint: 1}, Manifest: []ManifestEntry{{3, 1}, {1<<24 + 5, 700}, {1<<41 - 1, 2}}},
 		&Hello{Name: "hub-1", Epochs: []Epoch{{1, 1}}, RequestsManifest: true, RecentStateHash: 1<<32 - 1},
 		&Attestations{Signed: [][]byte{body}},

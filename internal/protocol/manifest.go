@@ -2,7 +2,7 @@ package protocol
 
 import "slices"
 
-// Limits of a manifest and of Proposal.Samples.
+// Limits of a manifest and of the samples of a Proposal.
 const (
 	MaxManifestEntries = 1 << 17
 	MaxSamples         = 8
@@ -28,35 +28,37 @@ func transcodeManifest(c *codec, manifest *[]ManifestEntry) {
 	})
 }
 
-// Sample is a state that a client holds. Hash covers its ID and digest.
+// Sample is a state that a tablet holds, by which a server tests whether its position is recent. Hash covers its ID and digest.
 type Sample struct {
 	ID   string
 	Hash uint64
 }
 
-// samplesEpochID marks a last ProposedPosition whose cursors are Proposal.Samples. A server before 0.6.0 refuses
-// a Proposal with further fields, but ignores a position in an epoch that it does not have.
-const samplesEpochID = 1<<64 - 1
+// unusedEpochID is that of no server.
+const unusedEpochID = 1<<64 - 1
 
-// listWirePositions omits the samples if all positions are in use.
-func (m *Proposal) listWirePositions() []ProposedPosition {
-	if len(m.Samples) == 0 || len(m.Positions) >= MaxSources {
-		return m.Positions
-	}
-	carrier := ProposedPosition{Source: Source{EpochID: samplesEpochID}}
-	for _, sample := range m.Samples {
-		carrier.Cursors = append(carrier.Cursors, Cursor{Channel: sample.ID, After: sample.Hash})
-	}
-	return append(slices.Clip(m.Positions), carrier)
-}
+func (p ProposedPosition) isHint() bool { return p.Hint > 0 }
 
-// setWirePositions inverts listWirePositions.
-func (m *Proposal) setWirePositions(positions []ProposedPosition) {
-	m.Positions = positions
-	if last := len(positions) - 1; last > 0 && positions[last].EpochID == samplesEpochID {
-		m.Positions = positions[:last]
-		for _, cursor := range positions[last].Cursors[:min(len(positions[last].Cursors), MaxSamples)] {
-			m.Samples = append(m.Samples, Sample{ID: cursor.Channel, Hash: cursor.After})
+// SetSamples stores samples as the cursors of a hint, which has no others, because a server before 0.6.0 cannot decode a Proposal
+// with further fields. Without a hint it appends one that no server selects, or does nothing if all positions are in use.
+func (m *Proposal) SetSamples(samples []Sample) {
+	if len(samples) > 0 && len(m.Positions) < MaxSources && !slices.ContainsFunc(m.Positions, ProposedPosition.isHint) {
+		m.Positions = append(m.Positions, ProposedPosition{Source: Source{EpochID: unusedEpochID, Hint: 1}})
+	}
+	if index := slices.IndexFunc(m.Positions, ProposedPosition.isHint); index >= 0 {
+		for _, sample := range samples {
+			m.Positions[index].Cursors = append(m.Positions[index].Cursors, Cursor{Channel: sample.ID, After: sample.Hash})
 		}
 	}
+}
+
+// ListSamples returns at most MaxSamples of those that SetSamples has stored.
+func (m *Proposal) ListSamples() (samples []Sample) {
+	if index := slices.IndexFunc(m.Positions, ProposedPosition.isHint); index >= 0 {
+		cursors := m.Positions[index].Cursors
+		for _, cursor := range cursors[:min(len(cursors), MaxSamples)] {
+			samples = append(samples, Sample{ID: cursor.Channel, Hash: cursor.After})
+		}
+	}
+	return samples
 }

@@ -26,8 +26,6 @@ type Proposal struct {
 	Request PushRequest
 	// Positions has one element for each server that may answer.
 	Positions []ProposedPosition
-	// Samples, from a tablet that can send a manifest, let a server test whether its position is recent.
-	Samples []Sample
 }
 
 // ProposedPosition is a checkpoint, or a hint, that is valid while the server's epochs contain
@@ -50,15 +48,11 @@ func transcodePushRequest(c *codec, request *PushRequest) {
 
 func (m *Proposal) transcode(c *codec) {
 	transcodePushRequest(c, &m.Request)
-	positions := m.listWirePositions()
-	transcodeList(c, &positions, MaxSources, func(c *codec, position *ProposedPosition) {
+	transcodeList(c, &m.Positions, MaxSources, func(c *codec, position *ProposedPosition) {
 		transcodeSource(c, &position.Source)
 		c.transcodeVarint(&position.HighWatermark)
 		transcodeList(c, &position.Cursors, MaxChannels, transcodeCursor)
 	})
-	if c.decoding {
-		m.setWirePositions(positions)
-	}
 }
 
 // Select returns the index of the furthest position that is valid on a server with epochs, or -1.
@@ -79,6 +73,9 @@ func (m *Proposal) Select(epochs []Epoch) int {
 func (m *Proposal) BuildSubscribe(index int) *Subscribe {
 	position, request := &m.Positions[index], m.Request
 	request.Base, request.Hint = position.Base, position.Hint
+	if position.isHint() {
+		return &Subscribe{Push: &request} // Its cursors are samples.
+	}
 	return &Subscribe{Cursors: position.Cursors, Push: &request}
 }
 

@@ -96,7 +96,8 @@ func hashRecentState(entry *store.Entry) uint32 {
 }
 
 // listSamples returns some of the states that this tablet has pulled last, at growing distances from the latest.
-func (s *session) listSamples() (samples []protocol.Sample, _ error) {
+// It ignores a failed scan, which must not keep the tablet from uploading.
+func (s *session) listSamples() (samples []protocol.Sample) {
 	end := s.database.DurableSequence()
 	if len(s.edits.entries) > 0 {
 		end = s.edits.entries[0].Sequence
@@ -108,13 +109,13 @@ func (s *session) listSamples() (samples []protocol.Sample, _ error) {
 		}
 		page, err := s.options.Handle.Scan(store.ScanOptions{Cursors: []store.Cursor{{}}, Limit: 1, Descending: true, Before: end - distance, SyncOnly: true})
 		if err != nil || len(page.Entries) == 0 {
-			return samples, err
+			break
 		}
 		if entry := &page.Entries[0]; isReconcilable(entry) && len(entry.ID) <= maxSampleIDBytes {
 			samples = append(samples, protocol.Sample{ID: entry.ID, Hash: hashState(entry.ID, uint64(entry.Digest)) & sampleHashMask})
 		}
 	}
-	return samples, nil
+	return samples
 }
 
 // adviseManifest sets the fields of a server's Hello from which a tablet decides on a manifest. m may be nil.
@@ -136,8 +137,8 @@ func (s *session) adviseManifest(m *protocol.Proposal) (err error) {
 	switch {
 	case position == 0:
 		local.RecentStateHash, err = s.findRecentState()
-	case index != 0 || m.Positions[0].Hint > 0: // Otherwise the client's latest pull was from this server.
-		local.RequestsManifest, err = s.hasSampleAfter(m.Samples, position)
+	case m != nil && (index != 0 || m.Positions[0].Hint > 0): // Otherwise the client's latest pull was from this server.
+		local.RequestsManifest, err = s.hasSampleAfter(m.ListSamples(), position)
 	}
 	if local.RequestsManifest {
 		s.countEvent(EventStalePosition)

@@ -81,12 +81,8 @@ func (s *session) prepareClient(ctx context.Context, serverName string) (err err
 	if len(p.sources.sources) == 0 && s.database.DurableSequence() == 0 {
 		p.message.Positions, p.checkpoints = make([]protocol.ProposedPosition, 1), make([]*checkpoint, 1)
 	}
-	if len(p.message.Positions) > 1 && !s.prefersCheckpoint && s.canSendManifest() {
-		if p.message.Samples, err = s.listSamples(); err != nil {
-			return err
-		}
-		// The samples take the place of the oldest position.
-		p.message.Positions = p.message.Positions[:min(len(p.message.Positions), protocol.MaxSources-1)]
+	if len(p.message.Positions) > 0 && !s.prefersCheckpoint && s.canSendManifest() {
+		p.message.SetSamples(s.listSamples())
 	}
 	s.proposal = p
 	return nil
