@@ -147,7 +147,8 @@ func TestRoamingTabletKeepsItsDeltas(t *testing.T) {
 func TestLaggingDepotOfASingleHubSendsDeltas(t *testing.T) {
 	runResumeTest(t, func(f *resumeFixture) {
 		depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub")})
-		f.writeDocuments(f.hub, 300, 10, 0)
+		time.Sleep(2 * time.Minute)
+		f.writeDocuments(f.hub, 300, 10, 0) // The depot stores a sample, from which it later derives an old hint.
 		time.Sleep(2 * time.Minute)
 		depot.stop()
 		h := &roamingHistory{resumeFixture: f}
