@@ -54,9 +54,26 @@ Ranks lie below every local sequence, and only a generation selects them. For a 
 | With `aged -age 30` | 200 | | 286 | **1.43** |
 | One edit of two members in 900 of 3,000 orders, no offline edit | 34 | 568 | 46 | 1.36 |
 
+With `lagging-hub+uniform` through a proxy of 300 ms and 1 Mbit/s: 40 tablets at 8 a second on 8 cores, three alternating runs with seeds that the design was not tuned to.
+
+| | KB | p50, s | Slowest of 20, s | Hub CPU per catch-up of both classes, ms |
+|---|---|---|---|---|
+| Roaming, before | 959, 963, 966 | 10.0, 9.9, 10.1 | 10.8, 10.4, 10.6 | 154, 149, 148 |
+| **Roaming, after** | 184, 184, 183 | 3.00, 2.99, 2.98 | **3.12, 3.15, 3.15** | 109, 123, 126 |
+| With a checkpoint, before | 151, 150, 150 | 2.24, 2.14, 2.18 | 3.04, 2.53, 2.84 | |
+| With a checkpoint, after | 151, 150, 150 | 2.16, 2.13, 2.14 | 2.40, 2.52, 2.50 | |
+
+**Costs elsewhere.** The samples add about 230 bytes to each `Proposal`. A tablet with a fresh hint sent no manifest in three storms: 154, 162 and 166 KB, against 154, 161 and 167.
+A rebuilt hub of 6,000 documents wrote 53.5 MB instead of 53.1, in 0.86 to 1.06 s of processor time instead of 0.93.
+
 ## What stands in the way
 
+- **3.15 s misses the target of 2.8,** which has not been run at full size. A manifest is 0.85 s slower than a checkpoint. By calculation, 0.3 s is its round trip and 0.27 s its 33 KB.
+  The rest is probably the round trip that [a hint also costs](pushed-pages.md#what-each-part-gains), because the push ends only after the sum is verified. The first could go only if the tablet sent
+  its manifest before it knows the server, so with every sync. Of the bytes, 21 KB are downstream, probably because the marks are thinned, so that a base is often older than the tablet's revision.
 - **The cost is additive.** A manifest takes 11 KB for 3,000 documents, so a catch-up of under 30 KB misses the ratio. In `TestRoamingTabletKeepsItsDeltas` it is 12.8 KB against 8.2.
 - **Wide documents inherit no stamps,** because they travel as transfers. That is the likely excess of the aged fleet. Neither do documents whose attachments the server must fetch first.
 - **A resumed session sends no manifest,** since it could use up a short connection. After an interruption the rest arrives as whole bodies.
 - **A server that still lags** when the tablet arrives gets the states that it lacks from the tablet, whole.
+- **Verifying a hint or a manifest scans the whole channel.** A move without changes costs a hub 8 ms at 100 or 3,000 documents, and 66 ms at 33,000, on a busy machine. Removing that needs a stored sum for each channel, which
+  every commit updates, and the ids of the tablet's edits instead of their hashes. A cached sum would not do: a tablet moves when its channel has changed. It was not built, and connected tablets avoid the scan by [standby syncs](../docs/failover.md#checkpoints-with-the-standby-hub).
