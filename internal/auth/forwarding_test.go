@@ -3,10 +3,10 @@ package auth
 import (
 	"errors"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/bubbletest"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -27,7 +27,7 @@ func TestPushOfAReplacedPasswordGainsNoRight(t *testing.T) {
 		"an earlier grant of the same password": {[]userChange{{channels: wide}}, nil, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubbletest.Run(t, func(t *testing.T) {
 				hub := openAuthenticator(t, Options{Role: RoleHub})
 				describeSender := func() (sender store.PendingSender) {
 					enrolledAt, version, err := hub.GetEnrollment("clerk")
