@@ -37,6 +37,8 @@ func (d *Decoder) DecodeSegment(compressed []byte, plainLength int) ([]byte, err
 		if compressed, isValid = d.lookup.readTables(compressed); !isValid {
 			return nil, fmt.Errorf("%w: the tables are invalid", ErrMalformed)
 		}
+	} else {
+		d.prefetchTables(plainLength)
 	}
 	textStart, prefixBytes := binary.Uvarint(compressed)
 	if prefixBytes <= 0 || textStart > uint64(plainLength) {
