@@ -46,5 +46,5 @@ A depot's move from a channel that it serves, but may no longer read even under 
 Three checks changed:
 
 - The simulation's definition of the current channels skips overruled moves.
-- The model's secrecy check exempts a body that follows a correction. If that is overruled, the body is a listed conflict in the channels that it has left, as before the fix.
+- The model's secrecy check exempts a body that follows a correction. If that is overruled, the body is a listed conflict in the channels that it has left, as before the fix: [bug 1091](bug-1091-corrected-channel-gets-later-bodies.md).
 - One store scenario gives its depot a subscription without the channel that it may not read, as a link does.

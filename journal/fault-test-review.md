@@ -52,4 +52,17 @@ For each easing it asked whether [the new routing](../docs/dropping.md) or anoth
 | `TestHubsThatAStoppedHubHasRevokedServeWithNewTokens` issues both tokens first | Right: a hub now answers 503 to an issue during its check. The assertions are unchanged |
 | `TestFormerPairServesATabletUntilItsNewPairHasBackfilled` | Stricter: a later edit must pass the former pair, which must drop the channel afterwards |
 
-The review ends at 8cb3f5ea.
+That review ends at 8cb3f5ea.
+
+## Commits b3e5d5a3 and 20ce0a82
+
+| Change | Verdict |
+|---|---|
+| The simulation's `deriveChannels` skips overruled moves | As strict: it states the new definition. It trusts the stored flag, and the check for a lost move already skipped these documents, so only the tests in `internal/node` and `internal/store` detect a wrong flag |
+| The routing model's secrecy check exempts every body that follows a correction | Too wide: it also exempted the crews from before the corrected move. Replaced: now only a correction replaces no move, and 6,000 histories pass. What remains exempt is an access hole, [bug 1091](bug-1091-corrected-channel-gets-later-bodies.md). No earlier workload has corrections |
+| `moves.txt` subscribes a depot to `a,b` | Right: a link does so, and a depot recognizes a correction by its subscription. The expectation is unchanged. The scenario no longer covers a depot that serves a channel which it may not read, whose move now waits in the quarantine |
+| The model's `applyRemoval` compares only trees | It follows the product, whose removal has no assignments. The model then drops earlier |
+| The model allows a false delete conflict after a tablet's rollback | Only in the new workloads, and as after a server's lost disk. A missed one still fails |
+| The model fails on any pending record that remains; the tests of bugs 756, 794 and 966 must pass | Stricter |
+
+b3e5d5a3 only adds a test.

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -64,5 +65,32 @@ func TestRestoreOfAnOlderBackupRaisesTheAlarm(t *testing.T) {
 			waitUntilQuiescent()
 			hub.requireFindingCount(expectedCount)
 		}
+	})
+}
+
+// The depot has only pulled the order, so it keeps just an eviction marker, which covers the tablet's edit.
+func TestDepotForwardsARetainedEditThatTheOnlyHubHasLost(t *testing.T) {
+	knownbug.ExpectFailure(t, 1090, `hub holds generations [] of "order", expected [2]`)
+	runFleetTest(t, func(_ *testing.T, f *fleet) {
+		hub := f.add("hub", node.RoleHub, node.Link{})
+		f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub"), Channels: []string{"crew"}})
+		tablet := f.addTablet("tablet", "crew", "hub")
+		backup := hub.takeConfirmedBackup()
+		hub.edit("order", "crew")
+		waitUntilQuiescent()
+		tablet.sync()
+		tablet.edit("order", "archive")
+		for range 2 {
+			tablet.sync()
+			waitUntilQuiescent()
+		}
+		tablet.requireHidden("order", true)
+
+		hub.restartFrom(backup)
+		waitUntilQuiescent()
+		tablet.setUpstream("depot")
+		tablet.sync()
+		waitUntilQuiescent()
+		hub.requireGenerations("order", 2)
 	})
 }

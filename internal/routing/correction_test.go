@@ -2,8 +2,10 @@ package routing
 
 import (
 	"reflect"
+	"slices"
 	"testing"
 
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -47,5 +49,18 @@ func TestHubAdmitsAPushWhoseFirstMoveTheKeptMovesContinue(t *testing.T) {
 	admission := Admit(Server{IsHub: true, Time: 10}, depot, stored, Push{State: pushed, IsFromDepot: true})
 	if admission.Reason != ReasonNone || pushed.IsAhead(admission.State) {
 		t.Errorf("Admit() = %+v, expected a state that the push is not ahead of", admission)
+	}
+}
+
+// Another sender has edited the order on the hub, so the depot lacks an edit. Its push has the bodies that follow its correction.
+func TestHubDoesNotAssignLaterBodiesToACorrectedChannel(t *testing.T) {
+	knownbug.ExpectFailure(t, 1091, "the hub merges the push into [mistyped]")
+	stored := Normalize(State{Assignments: []Assignment{{Channels: []string{"a"}, IsReadByAuthor: true, IsFinal: true}}})
+	pushed := stored.addAssignment(Assignment{Number: 1, Source: []string{"a"}, Channels: []string{"mistyped"}}).
+		addAssignment(Assignment{Number: 2, Source: []string{"mistyped"}, Channels: []string{"b"}, IsCorrection: true})
+	depot := Access{Name: "depot", Read: []string{"a", "b"}, WriteAll: true}
+	admission := Admit(Server{IsHub: true}, depot, stored, Push{State: pushed, IsFromDepot: true})
+	if channels := admission.State.Channels(); admission.Reason != ReasonNone || slices.Contains(channels, "mistyped") {
+		t.Errorf("the hub merges the push into %v with the reason %q, expected [a] or [b]", channels, admission.Reason)
 	}
 }

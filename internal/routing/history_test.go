@@ -58,15 +58,13 @@ type history struct {
 	hasLostDisk, hasRolledBack bool
 	// tabletImages holds the earlier disks of each tablet.
 	tabletImages map[*node][]node
-	// followsCorrection has the revisions whose authors assumed a correction, which a hub may overrule.
-	followsCorrection map[*Leaf]bool
-	isCutOff          map[*node]bool
+	isCutOff     map[*node]bool
 }
 
 func newHistory(t *testing.T, seed uint64, workload string) *history {
 	h := &history{
 		fleet: newFleet(t), random: rand.New(rand.NewPCG(seed, 0)), workload: workload, snapshots: []document{{}},
-		openDeletions: map[*Leaf]bool{}, replaced: map[*Leaf][]*Leaf{}, predecessors: map[*Leaf][]*Leaf{}, tabletImages: map[*node][]node{}, followsCorrection: map[*Leaf]bool{}, isCutOff: map[*node]bool{},
+		openDeletions: map[*Leaf]bool{}, replaced: map[*Leaf][]*Leaf{}, predecessors: map[*Leaf][]*Leaf{}, tabletImages: map[*node][]node{}, isCutOff: map[*node]bool{},
 	}
 	for name := range strings.FieldsSeq("h1 h2 g1 g2 d1 d2 ta tb tc tab") {
 		if n := h.nodes[name]; !n.hasRole("g") || h.hasFeature("gateway") {
@@ -164,8 +162,12 @@ func (h *history) writeRandomly(n *node) {
 			h.predecessors[leaf] = append(slices.Clone(h.predecessors[base]), base)
 		}
 	}
-	h.followsCorrection[leaf] = before.Current().IsCorrection
-	h.replaced[leaf] = h.predecessors[h.findMove(before.Current())]
+	// A hub may overrule a correction, so that replaces no move (bug 1091). The moves before it still do.
+	before.visitChain(func(move Assignment) {
+		if !move.IsCorrection {
+			h.replaced[leaf] = h.predecessors[h.findMove(move)]
+		}
+	})
 	if leaf.IsDeleted && len(before.listLiveLeaves()) == 1 {
 		h.openDeletions[leaf] = true
 	} else if isResolution || parent != nil && parent.IsDeleted {
@@ -207,7 +209,7 @@ func (h *history) pullAndCheckSecrecy(client *node) {
 		isReader := func(move *Leaf) bool {
 			return client.access.mayReadAny(move.Channels) && !slices.Contains(h.replaced[leaf], move)
 		}
-		if !h.followsCorrection[leaf] && !before.hasSeen(leaf) && h.truth.hasSeen(leaf) && !slices.ContainsFunc(h.moves, isReader) {
+		if !before.hasSeen(leaf) && h.truth.hasSeen(leaf) && !slices.ContainsFunc(h.moves, isReader) {
 			h.t.Fatalf("%s has received the later body %+v", client.access.Name, leaf)
 		}
 	}
