@@ -36,6 +36,8 @@ type Translation struct {
 	PeerEpochs []protocol.Epoch
 	// IsPartial marks a depot's position in the feed of an upstream, which covers only its own channels. It bounds a rewind, and translates nothing.
 	IsPartial bool
+	// HasPendingDocuments tells that the depot's latest session has deferred changes after Position.
+	HasPendingDocuments bool
 	// Acknowledged is the peer's latest, or zero. A Table sets it.
 	Acknowledged Acknowledgement
 }
@@ -66,6 +68,9 @@ type Table struct {
 func (t *Table) Record(translation Translation) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	for index := range t.translations {
+		t.translations[index].HasPendingDocuments = false
+	}
 	if index := slices.IndexFunc(t.translations, func(other Translation) bool { return other.PeerName == translation.PeerName }); index >= 0 {
 		t.translations[index] = translation
 	} else {

@@ -14,10 +14,14 @@ type rewind struct {
 // RequireRewinds precedes the first row for a reader whose last row of a document replaces the earlier ones.
 // The parts of other servers get a rewind to what this server had merged of their feeds, according to translations, which were listed before the scan.
 // A part without a translation gets a rewind to 0 if includesUnknown is set, and otherwise none.
+// Without includesUnknown, a partial translation counts only with HasPendingDocuments: it never reaches the end of a feed that
+// has other channels, or of a former upstream, so a reader who alternates would get repetitions without end.
 func (c *Codec) RequireRewinds(translations []Translation, includesUnknown bool) {
 	for index := range c.foreign {
 		p, mergedSequence := &c.foreign[index], uint64(0)
-		if peerIndex := slices.IndexFunc(translations, func(t Translation) bool { return t.isOfPeer(*p) }); peerIndex >= 0 {
+		if peerIndex := slices.IndexFunc(translations, func(t Translation) bool {
+			return t.isOfPeer(*p) && (includesUnknown || !t.IsPartial || t.HasPendingDocuments)
+		}); peerIndex >= 0 {
 			mergedSequence = translations[peerIndex].Sequence
 		} else if !includesUnknown {
 			continue

@@ -49,7 +49,7 @@ func (c *checkpointer) recordTranslation() {
 	}
 	c.engine.translations.findTable(c.database, true).Record(feedposition.Translation{
 		Position: feedposition.NewPosition(c.peer.Epochs, through, max(through, c.highWatermark)), PeerName: c.peer.Name, PeerEpochs: c.peer.Epochs,
-		IsPartial: isPartial,
+		IsPartial: isPartial, HasPendingDocuments: isPartial && len(c.delivery.pending) > 0,
 	})
 }
 

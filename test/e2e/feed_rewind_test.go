@@ -241,3 +241,21 @@ func TestReaderThatAlternatesWithAConnectedDepotOrGatewayReachesTheEnd(t *testin
 		})
 	}
 }
+
+// The depot's position in the feed of its hub stays before the change of the other channel.
+func TestReaderThatAlternatesBetweenPeeredHubsAndADepotReachesTheEnd(t *testing.T) {
+	t.Parallel()
+	c := clustertest.New(t)
+	fleet, err := c.AddFleet(cluster.Topology{Database: database, HubCount: 2, DepotCount: 1, RevsLimit: revsLimit})
+	require.NoError(t, err)
+	require.NoError(t, c.Start(t.Context()))
+	depot := fleet.Depots[0]
+	require.NoError(t, writeOrders(t.Context(), fleet.Hubs[0], "order", 5))
+	require.WaitUntil(t, "the depot has the orders", func() bool { return len(listDocumentIDs(t, depot)) == 5 })
+	require.NoError(t, fleet.Hubs[0].Client().DoJSON(t.Context(), http.MethodPut, "/orders/other", object{"channels": []string{"unserved"}}, nil))
+	for _, hub := range fleet.Hubs {
+		require.WaitUntil(t, "the hub has every document", func() bool { return len(listDocumentIDs(t, hub)) == 6 })
+		reader := newWinnerReader("")
+		require.WaitUntil(t, "both feeds are idle", func() bool { return reader.readPage(t, hub)+reader.readPage(t, depot) == 0 })
+	}
+}
