@@ -45,14 +45,15 @@ func getRootGeneration(state *revtree.State) uint64 {
 //
 // completeAttachment sets the fields that a record omits, or returns false to leave the attachment out.
 func (g *Graph) PlanResolution(conditions Conditions, completeAttachment func(*revtree.Attachment) bool) *Merge {
-	if !g.policy.AutoMerge || conditions.HasDeleteConflict {
+	// A client that deletes several leaves marks only the last, so any other tombstone may belong to an overridden deletion.
+	if !g.policy.AutoMerge || conditions.HasDeleteConflict || len(conditions.OverriddenDeletions) > 0 {
 		return nil
 	}
 	var liveLeaves, rejections []*vertex
 	for _, leaf := range g.leaves {
 		if v := g.vertices[leaf.ID]; !leaf.Deleted {
 			liveLeaves = append(liveLeaves, v)
-		} else if v.isRejection() && !slices.Contains(conditions.Deletions, leaf.ID) && !slices.Contains(conditions.OverriddenDeletions, leaf.ID) {
+		} else if v.isRejection() && !slices.Contains(conditions.Deletions, leaf.ID) {
 			rejections = append(rejections, v)
 		}
 	}

@@ -172,6 +172,19 @@ func TestDeletionOfTheDocumentIsNoRejection(t *testing.T) {
 	}
 }
 
+func TestFirstTombstoneOfAnOverriddenDeletionIsNoRejection(t *testing.T) {
+	hub, client := buildSharedConflict(t)
+	hub.writeRevisions(hub.planMerge())
+	client.replaceLeaf(`{"a":0,"b":1}`, "")
+	client.replaceLeaf(`{"a":1,"b":0}`, "")
+	hub.pullState(client)
+	for _, last := range client.state.Leaves() {
+		if merge := hub.buildGraph().PlanResolution(Conditions{OverriddenDeletions: []revtree.RevisionID{last.ID}}, nil); merge != nil {
+			t.Errorf("planned %s although the deletion %s is overridden, expected no resolution", merge.Leaf.Body, last.ID)
+		}
+	}
+}
+
 func TestRejectionOfAnEditedLeafPrevailsOverAConcurrentAutomaticMerge(t *testing.T) {
 	knownbug.ExpectFailure(t, 770, `live bodies = [{"a":1,"b":1}]`)
 	hub, client := buildSharedConflict(t)

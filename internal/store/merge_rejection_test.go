@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -64,4 +65,33 @@ func TestRejectionAfterAnAutomaticMergeRestoresTheKeptLeaf(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A stock peer cannot link its leaf 2-z to the winner. It deletes that, and keeps the winner and the real conflict 2-c.
+func TestDeletionOfAPrunedAncestorIsNoRejection(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
+		hub, channels := newHub(t), []string{"crew"}
+		hub.enableAutomaticMerges()
+		require.NoError(t, hub.db.SetRevsLimit(3))
+		pushRevision := func(body string, path ...string) {
+			pushStockEdits(t, hub.Handle, Edit{ID: "a", Path: parsePath(t, path...), Body: []byte(`{"channels":["crew"],` + body + `}`), Channels: channels})
+		}
+		pushRevision(`"count":0`, "1-r")
+		pushRevision(`"count":0,"own":1`, "2-z", "1-r")
+		pushRevision(`"count":0,"other":1`, "2-a", "1-r")
+		requireEqual(t, "conflicts after the merge", hub.runScheduledMerges(), 0)
+		winnerID := hub.getLeaves("a")[0]
+		for count := 1; count <= 20; count++ {
+			childID := fmt.Sprint(winnerID.Generation()+1, "-e")
+			pushRevision(fmt.Sprintf(`"count":%d,"other":1,"own":1`, count), childID, winnerID.String())
+			winnerID = parsePath(t, childID)[0]
+		}
+		pushRevision(`"count":-1`, "2-c", "1-r")
+		offerRevisions(t, hub.Handle, winnerID.String(), "2-c", "3-tombstone")
+		pushStockEdits(t, hub.Handle, Edit{ID: "a", Path: parsePath(t, "3-tombstone", "2-z", "1-r"), Deleted: true})
+		leafCount := len(hub.getLeaves("a"))
+		hub.runScheduledMerges()
+		requireEqual(t, "leaf count", len(hub.getLeaves("a")), leafCount)
+		requireEqual(t, "winner", hub.getLeaves("a")[0], winnerID)
+	})
 }

@@ -42,9 +42,25 @@ func (h *Handle) inferStockDeletions(t *transaction, c *change, edit *Edit) (del
 		}
 		if verdicts[parent] {
 			deletions = append(deletions, routing.Deletion{Revision: path[0].RoutingRevision()})
+		} else if c.history != nil && t.isParentPrunedAncestor(c, parent, livePaths) {
+			// The sender has deleted a false conflict, and keeps its descendant. The mark keeps that from undoing an automatic merge.
+			deletions = append(deletions, routing.Deletion{Revision: path[0].RoutingRevision(), IsOverridden: true})
 		}
 	}
 	return deletions
+}
+
+// isParentPrunedAncestor reports whether parent was pruned, and precedes one of paths.
+func (t *transaction) isParentPrunedAncestor(c *change, parent revtree.RevisionID, paths iter.Seq[[]revtree.RevisionID]) bool {
+	if parent.IsZero() || !t.wasPruned(c, parent) {
+		return false
+	}
+	for path := range paths {
+		if parent.Generation() < path[len(path)-1].Generation() {
+			return true
+		}
+	}
+	return false
 }
 
 // isMergeTombstone reports whether the tombstone id, which is that of edit or a stored leaf, names a merge.
