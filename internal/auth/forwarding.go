@@ -24,11 +24,11 @@ func validateForwarders(names []string) error {
 }
 
 // GetEnrollment returns the time, in Unix milliseconds, at which the latest known credential of name was issued and its groups last changed, or 0.
-// For a user, groupsVersion is the time of its latest change.
+// For a user, groupsVersion is the time at which its password was set.
 func (a *Authenticator) GetEnrollment(name string) (enrolledAt, groupsVersion int64, err error) {
 	stored, err := a.readCredential(name)
 	if user := a.findAccount(name); user != nil && stored.EnrolledAt == 0 {
-		return 0, user.record.UpdatedAt, err
+		return 0, user.record.getPasswordTime(), err
 	}
 	return stored.EnrolledAt, a.resolveCredential(name, stored).resolution.UpdatedAt, err
 }

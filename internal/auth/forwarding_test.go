@@ -22,6 +22,9 @@ func TestPushOfAReplacedPasswordGainsNoRight(t *testing.T) {
 		"a new password and an equal change":    {nil, []userChange{{password: newPassword, channels: narrow}, {channels: narrow}}, true},
 		"a new password with a grant":           {nil, []userChange{{password: newPassword, channels: wide}}, false},
 		"a new password and then a grant":       {nil, []userChange{{password: newPassword, channels: narrow}, {channels: wide}, {channels: wide}}, false},
+		"the same password with a grant":        {nil, []userChange{{password: oldPassword, channels: wide}, {password: oldPassword, channels: wide}, {channels: wide}}, true},
+		"an earlier equal password":             {[]userChange{{password: oldPassword, channels: narrow}}, nil, true},
+		"a new password twice, with a grant":    {nil, []userChange{{password: newPassword, channels: narrow}, {password: newPassword, channels: wide}}, false},
 		"an earlier new password":               {[]userChange{{password: newPassword, channels: narrow}}, nil, false},
 		"an earlier and a later new password":   {[]userChange{{password: newPassword, channels: narrow}}, []userChange{{password: "third-password", channels: narrow}}, false},
 		"an earlier grant of the same password": {[]userChange{{channels: wide}}, nil, true},
@@ -52,4 +55,23 @@ func TestPushOfAReplacedPasswordGainsNoRight(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A hub that has missed the new password may change the user later, and then receive a push with the old one.
+func TestLaterChangeOfGrantsDoesNotDateAReplacedPassword(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, second := openAuthenticator(t, Options{Role: RoleHub}), openAuthenticator(t, Options{Role: RoleHub})
+		for _, hub := range []*Authenticator{second, first} {
+			userChange{password: oldPassword, channels: []string{"crew"}}.applyTo(t, hub)
+		}
+		time.Sleep(time.Second)
+		userChange{password: newPassword, channels: []string{"crew"}}.applyTo(t, first)
+		time.Sleep(time.Second)
+		userChange{channels: []string{"crew", "office"}}.applyTo(t, second)
+		_, version, err := second.GetEnrollment("clerk")
+		require.NoError(t, err)
+		if _, err := first.FindSenderRights("orders", store.PendingSender{Name: "clerk", GroupsVersion: version}, time.Now()); !errors.Is(err, store.ErrForbidden) {
+			t.Errorf("FindSenderRights = %v, expected ErrForbidden", err)
+		}
+	})
 }

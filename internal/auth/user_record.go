@@ -2,6 +2,7 @@ package auth
 
 import (
 	"bytes"
+	"cmp"
 	"reflect"
 	"slices"
 
@@ -29,8 +30,10 @@ type userRecord struct {
 	IsWithdrawal bool `json:"is_withdrawal,omitzero"`
 	// SupersededUntil is the time up to which concurrent versions are void: they precede the user's creation.
 	SupersededUntil int64 `json:"superseded_until_ms,omitzero"`
-	// PushesValidSince is the UpdatedAt of the oldest version whose pending pushes a hub may merge; see acceptsPush.
+	// PushesValidSince is the PasswordSetAt of the oldest password whose pending pushes a hub may merge; see acceptsPush.
 	PushesValidSince int64 `json:"pushes_valid_since_ms,omitzero"`
+	// PasswordFirstSetAt is 0 unless the same password has been set again since then, with another Salt.
+	PasswordFirstSetAt int64 `json:"password_first_set_at_ms,omitzero"`
 
 	// overriddenAt is the UpdatedAt of an older hub's concurrent change that a merge has ignored.
 	overriddenAt int64
@@ -66,10 +69,16 @@ func (r userRecord) getSupersededUntil() int64 {
 }
 
 // acceptsPush reports whether r applies to a push that a server received at receivedAt, when its record of the user
-// had the UpdatedAt senderVersion. A replaced password may have been stolen. Its pushes stay valid only if they preceded the
+// had the PasswordSetAt senderVersion. A replaced password may have been stolen. Its pushes stay valid only if they preceded the
 // replacement, and only until the user gains a right or another password.
 func (r userRecord) acceptsPush(senderVersion, receivedAt int64) bool {
-	return senderVersion >= r.PasswordSetAt || senderVersion >= r.PushesValidSince && receivedAt <= r.PasswordSetAt
+	replacedAt := r.getReplacementTime()
+	return senderVersion >= replacedAt || senderVersion >= r.PushesValidSince && receivedAt <= replacedAt
+}
+
+// getReplacementTime returns the time at which the password replaced a different one.
+func (r userRecord) getReplacementTime() int64 {
+	return cmp.Or(r.PasswordFirstSetAt, r.PasswordSetAt)
 }
 
 // mergeConflict returns the later change, less any password or right that the earlier one has withdrawn.
@@ -97,6 +106,7 @@ func (r userRecord) mergeConflict(loser userRecord) userRecord {
 	if !later.hasPasswordOf(earlier) {
 		source := selectLaterPassword(later, earlier)
 		merged.Salt, merged.PasswordHash, merged.PasswordSetAt = source.Salt, source.PasswordHash, source.PasswordSetAt
+		merged.PasswordFirstSetAt = 0
 	} else if len(later.Salt) == 0 { // An admin's record has only the id of the same password.
 		merged.Salt, merged.PasswordHash = earlier.Salt, earlier.PasswordHash
 	}

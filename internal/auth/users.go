@@ -2,6 +2,7 @@ package auth
 
 import (
 	"context"
+	"crypto/hmac"
 	"fmt"
 	"slices"
 	"time"
@@ -47,6 +48,13 @@ func (a *Authenticator) PutUser(ctx context.Context, user User, password string)
 			return updated, fmt.Errorf("%w: the new user %q needs a password", ErrInvalidRequest, user.Name)
 		case password == "":
 			updated.Salt, updated.PasswordHash = previous.Salt, previous.PasswordHash
+		case exists && len(previous.Salt) > 0:
+			hash, err := a.computePasswordHash(ctx, password, previous.Salt)
+			if err != nil {
+				return updated, err
+			} else if hmac.Equal(hash, previous.PasswordHash) {
+				updated.PasswordFirstSetAt = previous.getReplacementTime()
+			}
 		}
 		return updated, nil
 	})
@@ -113,12 +121,16 @@ func (a *Authenticator) dateUserUpdate(name string, previous, updated userRecord
 	updated.PasswordSetAt, updated.SupersededUntil, updated.IsWithdrawal = updated.UpdatedAt, updated.KnownWithdrawal, updated.Removed
 	if a.replica.isUserActive(name, previous) {
 		updated.SupersededUntil, updated.IsWithdrawal = previous.getSupersededUntil(), !updated.keepsAccessOf(previous)
-		updated.PushesValidSince = previous.PasswordSetAt
 		if updated.hasPasswordOf(previous) {
-			updated.PasswordSetAt, updated.PushesValidSince = previous.getPasswordTime(), previous.PushesValidSince
+			updated.PasswordSetAt, updated.PasswordFirstSetAt = previous.getPasswordTime(), previous.PasswordFirstSetAt
 		}
-		if !previous.hasRightsOf(updated) {
-			updated.PushesValidSince = updated.PasswordSetAt
+		switch {
+		case !previous.hasRightsOf(updated):
+			updated.PushesValidSince = updated.getReplacementTime()
+		case updated.hasPasswordOf(previous) || updated.PasswordFirstSetAt != 0:
+			updated.PushesValidSince = previous.PushesValidSince
+		default:
+			updated.PushesValidSince = previous.getReplacementTime()
 		}
 	}
 	return updated

@@ -51,7 +51,7 @@ type PendingSender struct {
 	EnrolledAt int64 `json:"enrolled_at_ms,omitzero"`
 	// KeyID is Access.KeyID.
 	KeyID string `json:"key_id,omitzero"`
-	// GroupsVersion is the time of the latest change of the groups of Name, or of the user Name, that this node knew.
+	// GroupsVersion is the time of the latest change of the groups of Name, or of its password, that this node knew.
 	GroupsVersion int64 `json:"groups_version,omitzero"`
 	// HasNoFormerGrants tells that none from before these two times was in effect on that node, so no hub applies one.
 	HasNoFormerGrants bool `json:"no_former_grants,omitzero"`
