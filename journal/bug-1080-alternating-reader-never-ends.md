@@ -5,9 +5,11 @@
 **Cause.** A depot's position in a hub's feed stays before the changes of other channels, and stops when the depot changes hubs. So its rows made the hub repeat some.
 The rows of a hub with peers make a depot repeat all. The test of bug 940 had one hub.
 
-**Fix.** A connected depot uses its position only while its latest session defers a document.
+**Fix.** A connected depot uses its position if the reader is new or was at the end of its feed, and has no rewind to take. For other rows, which may be repetitions, it does so only while it defers a document.
 
-**Cost.** Bug 940 again applies to a connected depot that lags for another reason, and to one with a manual link.
+**Failed.** Using it only while a document is deferred: the reader of the test of bug 940 still kept the older state.
+
+**Cost.** Bug 940 again applies to the repeated rows of a connected or manually linked depot that lags for another reason.
 
 **Left.** A reader that alternates with a cut-off server gets repetitions until that reconnects. Two cut-off depots each repeated their whole feed in all of 138 requests.
 

@@ -7,7 +7,7 @@
 **Fix.** A depot keeps its position in the feed of each upstream as a partial translation, which bounds a rewind and translates nothing.
 A depot or gateway that does not follow its upstreams also rewinds every other part to 0.
 
-Since [bug 1080](bug-1080-alternating-reader-never-ends.md), a connected depot uses that position only while it defers a document.
+Since [bug 1080](bug-1080-alternating-reader-never-ends.md), a connected depot uses that position for repeated rows only while it defers a document.
 
 **Cost.** The depot's position advances only with changes of its channels, so the hub may repeat those of other channels since. Rows from a gateway that is reconnecting make the other gateways repeat their whole feeds once.
 A reader who alternates between a hub and a lagging depot gets repetitions until the depot has caught up.

@@ -36,7 +36,7 @@ type Translation struct {
 	PeerEpochs []protocol.Epoch
 	// IsPartial marks a depot's position in the feed of an upstream, which covers only its own channels. It bounds a rewind, and translates nothing.
 	IsPartial bool
-	// HasPendingDocuments tells that the depot's latest session has deferred changes after Position.
+	// HasPendingDocuments tells that the depot's latest session has deferred changes after Position. A Table sets it.
 	HasPendingDocuments bool
 	// Acknowledged is the peer's latest, or zero. A Table sets it.
 	Acknowledged Acknowledgement
@@ -62,19 +62,27 @@ type Table struct {
 	mutex            sync.Mutex
 	translations     []Translation
 	acknowledgements map[string]Acknowledgement
+	// pendingPeerName is "", or the upstream whose documents a depot defers.
+	pendingPeerName string
 }
 
 // Record replaces the Translation with the same PeerName.
 func (t *Table) Record(translation Translation) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for index := range t.translations {
-		t.translations[index].HasPendingDocuments = false
-	}
 	if index := slices.IndexFunc(t.translations, func(other Translation) bool { return other.PeerName == translation.PeerName }); index >= 0 {
 		t.translations[index] = translation
 	} else {
 		t.translations = append(t.translations, translation)
+	}
+}
+
+// RecordPendingDocuments tells whether the latest session of a depot, which is with peerName, defers documents.
+func (t *Table) RecordPendingDocuments(peerName string, hasPendingDocuments bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.pendingPeerName = ""; hasPendingDocuments {
+		t.pendingPeerName = peerName
 	}
 }
 
@@ -95,6 +103,7 @@ func (t *Table) List() []Translation {
 	translations := slices.Clone(t.translations)
 	for index := range translations {
 		translations[index].Acknowledged = t.acknowledgements[translations[index].PeerName]
+		translations[index].HasPendingDocuments = t.pendingPeerName != "" && t.pendingPeerName == translations[index].PeerName
 	}
 	return translations
 }

@@ -14,13 +14,15 @@ type rewind struct {
 // RequireRewinds precedes the first row for a reader whose last row of a document replaces the earlier ones.
 // The parts of other servers get a rewind to what this server had merged of their feeds, according to translations, which were listed before the scan.
 // A part without a translation gets a rewind to 0 if includesUnknown is set, and otherwise none.
-// Without includesUnknown, a partial translation counts only with HasPendingDocuments: it never reaches the end of a feed that
-// has other channels, or of a former upstream, so a reader who alternates would get repetitions without end.
+//
+// A partial translation never reaches the end of a feed that has other channels, or of a former upstream. If it always applied to
+// rows that may be repetitions, a reader who alternates would get those without end. So that takes includesUnknown or HasPendingDocuments.
 func (c *Codec) RequireRewinds(translations []Translation, includesUnknown bool) {
+	includesPartial := includesUnknown || c.ResumesAtEnd() && !c.hasRewound
 	for index := range c.foreign {
 		p, mergedSequence := &c.foreign[index], uint64(0)
 		if peerIndex := slices.IndexFunc(translations, func(t Translation) bool {
-			return t.isOfPeer(*p) && (includesUnknown || !t.IsPartial || t.HasPendingDocuments)
+			return t.isOfPeer(*p) && (includesPartial || !t.IsPartial || t.HasPendingDocuments)
 		}); peerIndex >= 0 {
 			mergedSequence = translations[peerIndex].Sequence
 		} else if !includesUnknown {
@@ -47,6 +49,7 @@ func (c *Codec) PeekRewind(position uint64) uint64 { return c.own.rewind.apply(p
 
 // TakeRewind is PeekRewind for a scan that continues from the result. Later tokens have no rewind for this server.
 func (c *Codec) TakeRewind(position uint64) uint64 {
+	c.hasRewound = c.hasRewound || c.own.rewind.isRequired
 	position, c.own.rewind = c.PeekRewind(position), rewind{}
 	return position
 }

@@ -48,6 +48,8 @@ type Codec struct {
 	foreign, pending []part
 	// own is the part from which Parse has resumed.
 	own part
+	// hasRewound tells that TakeRewind has removed the rewind of own.
+	hasRewound bool
 }
 
 func formatIssuer(epoch protocol.Epoch) string {

@@ -43,13 +43,16 @@ func (e *Engine) ListTranslations(database *store.Database) []feedposition.Trans
 // so it requires the peer's whole feed unless it is partial, and stays where it was while any document is refused.
 func (c *checkpointer) recordTranslation() {
 	through, isPartial := c.delivery.getThrough(), c.isDepotLink()
+	if isPartial {
+		c.engine.translations.findTable(c.database, true).RecordPendingDocuments(c.peer.Name, c.countDeferred() > 0)
+	}
 	if !isPartial && (!c.local.Peer || !c.options.Handle.Access().IsFull() || c.peer.SentChannels != nil || through == 0) ||
 		c.hint != nil || c.unlistedCount > 0 || len(c.deferred) > len(c.delivery.pending) {
 		return
 	}
 	c.engine.translations.findTable(c.database, true).Record(feedposition.Translation{
 		Position: feedposition.NewPosition(c.peer.Epochs, through, max(through, c.highWatermark)), PeerName: c.peer.Name, PeerEpochs: c.peer.Epochs,
-		IsPartial: isPartial, HasPendingDocuments: isPartial && len(c.delivery.pending) > 0,
+		IsPartial: isPartial,
 	})
 }
 
