@@ -59,7 +59,7 @@ func TestPushOfAReplacedPasswordGainsNoRight(t *testing.T) {
 
 // A hub that has missed the new password may change the user later, and then receive a push with the old one.
 func TestLaterChangeOfGrantsDoesNotDateAReplacedPassword(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		first, second := openAuthenticator(t, Options{Role: RoleHub}), openAuthenticator(t, Options{Role: RoleHub})
 		for _, hub := range []*Authenticator{second, first} {
 			userChange{password: oldPassword, channels: []string{"crew"}}.applyTo(t, hub)
