@@ -45,8 +45,9 @@ func TestClientThatKeepsSendingGetsTheErrorResponse(t *testing.T) {
 
 	_, err = io.WriteString(client, "PUT / HTTP/1.1\r\nHost: server\r\nContent-Length: 1000000000\r\n\r\n")
 	require.NoError(t, err)
-	// This exceeds the socket buffers, so it succeeds only if the server reads it.
-	_, err = client.Write(make([]byte, 32<<20))
+	// This exceeds the socket buffers, so it succeeds only if the server reads it. It must take far less than lingerTimeout.
+	require.NoError(t, client.(*net.TCPConn).SetWriteBuffer(64<<10))
+	_, err = client.Write(make([]byte, 2<<20))
 	require.NoError(t, err)
 	response, err := http.ReadResponse(bufio.NewReader(client), nil)
 	require.NoError(t, err)
