@@ -94,7 +94,7 @@ func (r *removalRepeater) repeatRemovals(ids []string) error {
 type staleStates struct {
 	mutex  sync.Mutex
 	offers []store.Offer
-	// isPending is set until the receiver has the replies for all offers.
+	// isPending is set until the receiver has the replies for all offers, and has finished the downloads that those start.
 	isPending atomic.Bool
 }
 
@@ -124,7 +124,7 @@ func (q *requestQueue) requestStaleStates(ctx context.Context) error {
 	q.stale.mutex.Lock()
 	offers := q.stale.offers
 	q.stale.offers = nil
-	q.stale.isPending.Store(len(offers)+len(q.retries.urgentIDs)+q.retryCount > 0)
+	q.stale.isPending.Store(len(offers)+len(q.retries.urgentIDs)+q.retryCount+len(q.downloads.byID) > 0)
 	q.stale.mutex.Unlock()
 	if len(offers) == 0 {
 		q.senderWake.Wake()
