@@ -50,7 +50,11 @@ func (l *link) uploadRetentions(ctx context.Context, serverURL string) error {
 			return retention.IsLost || store.IsPendingRecordID(id) || !l.shard.Contains(id)
 		})
 		missing, err := l.matchRetentions(ctx, serverURL, page)
-		if err != nil {
+		if remote.GetStatusCode(err) == http.StatusForbidden { // The credential is no server's, such as a user's password.
+			for _, retention := range page {
+				refusedIDs = append(refusedIDs, retention.DecodeDocumentID())
+			}
+		} else if err != nil {
 			return err
 		}
 		for _, retention := range missing {

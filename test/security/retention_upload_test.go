@@ -10,9 +10,11 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/cluster"
+	"github.com/portmere/coppice/internal/config"
 	"github.com/portmere/coppice/internal/shard"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/internal/store/layout"
+	"github.com/portmere/coppice/test/clustertest"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -68,6 +70,23 @@ func TestSyncOfAStoppedServerUploadsItsRetainedAttachments(t *testing.T) {
 				t.Errorf("hub-1 retains %q, expected %q", actual, expected)
 			}
 		})
+	}
+}
+
+func TestSyncOfAStoppedDepotWithAUserPasswordSkipsItsRetainedAttachments(t *testing.T) {
+	t.Parallel()
+	f := startSecuredFleet(t)
+	f.runOn(f.hub1, "site-password\n", "user", "set", "site", "--database", databaseName, "--read", "crew-1", "--write", "crew-1")
+	depot := f.addNode("depot-2", "depot")
+	depot.Config.TLS.CAFile = f.depot.Config.TLS.CAFile
+	depot.Config.Links = []config.Link{{Database: databaseName, Upstreams: []string{strings.Replace(f.hub1.URL(), "://", "://site:site-password@", 1)}}}
+	require.NoError(t, depot.Start(t.Context()))
+	f.waitForLeaves(depot, "order", f.putDocument(f.hub1, "order", "", "created", "crew-1"))
+	f.importRetentions(depot, "order", "crew-1")
+	require.NoError(t, depot.Stop(t.Context()))
+	output, err := clustertest.NewCommand(t, "sync", databaseName, "--config", depot.ConfigPath()).CombinedOutput()
+	if err != nil || !strings.Contains(string(output), "no grant to upload") {
+		t.Errorf("sync = %v, %q; expected no error, and a log line about the refused retentions", err, output)
 	}
 }
 
