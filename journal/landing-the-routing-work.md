@@ -9,6 +9,8 @@ CI had refused this work three times. 036981dd has all of it, unchanged.
 | The third: a tablet kept a moved order | A product bug, [760](bug-760-old-removal-ends-the-request.md). It was not the order of events that had been suspected |
 | The first two: a depot's sync timed out in `TestPromisesUnderFaults` | Six causes were already fixed in this work (bug 680), and `depot_sync_fails_after_forwarded_move.py` passes on it. Bug 850 (a sync waited for another session's download) and bug 965 (a stalled correction) remained |
 
+A fourth refusal followed: [overloaded-fault-test.md](overloaded-fault-test.md).
+
 ## CI
 
 `make test` now runs every package after a failure, and spreads three slow ones over processes with `go test -exec`, which links each binary once.
