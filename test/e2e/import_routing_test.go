@@ -67,25 +67,33 @@ func TestImportByAUserKeepsTheRoutingOrIsRefused(t *testing.T) {
 	move := fmt.Sprintf(`{"_rev":%q,%s}`, dispatched["_rev"], second)
 	require.NoError(t, hub.Client().DoJSON(t.Context(), http.MethodPut, "/orders/dispatched", []byte(move), nil))
 	runOnNode(t, hub, 0, "create", "copy")
-	const grant = `{"read":["*"],"write":["*"]}`
-	user := []byte(`{"password":"password1","grants":{"orders":` + grant + `,"copy":` + grant + `}}`)
-	require.NoError(t, hub.Client().DoJSON(t.Context(), http.MethodPut, "/_users/dispatcher", user, nil))
+	setGrant := func(grant string) {
+		user := []byte(`{"password":"password1","grants":{"orders":` + grant + `,"copy":` + grant + `}}`)
+		require.NoError(t, hub.Client().DoJSON(t.Context(), http.MethodPut, "/_users/dispatcher", user, nil))
+	}
+	setGrant(`{"read":["crew-1","crew-2"],"write":["*"]}`)
 	exported := runOnNode(t, hub, 0, "export", database, "--history")
 	importAsUser := func(name string, expectedExitCode int) string {
 		return runOnNode(t, hub, expectedExitCode, "import", name, writeTemporaryFile(t, exported),
 			"--admin-user", "dispatcher", "--admin-password-file", writeTemporaryFile(t, "password1"))
 	}
-	// Only a hub may take the number of a hub's move.
+	// Only full access may take the number of a hub's move.
 	expectText(t, importAsUser("copy", 5), `"dispatched": forbidden`, "administrator")
 	if stored := runOnNode(t, hub, 0, "export", "copy", "--history"); strings.Contains(stored, `"dispatched"`) {
 		t.Errorf("the import has stored the refused document: %s", stored)
 	}
-	for _, id := range []string{"plain", "requested", "deleted"} {
-		if actual, expected := readRouting(t, hub, "copy", id), readRouting(t, hub, database, id); !reflect.DeepEqual(actual, expected) {
-			t.Errorf("the routing of %q is %+v, expected %+v", id, actual, expected)
+	expectRouting := func(ids ...string) {
+		for _, id := range ids {
+			if actual, expected := readRouting(t, hub, "copy", id), readRouting(t, hub, database, id); !reflect.DeepEqual(actual, expected) {
+				t.Errorf("the routing of %q is %+v, expected %+v", id, actual, expected)
+			}
 		}
 	}
+	expectRouting("plain", "requested", "deleted")
 	importAsUser(database, 0) // The source already has the routing.
+	setGrant(`{"read":["*"],"write":["*"]}`)
+	importAsUser("copy", 0)
+	expectRouting("plain", "requested", "deleted", "dispatched")
 }
 
 type treeRouting struct {
