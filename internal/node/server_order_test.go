@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/portmere/coppice/internal/node"
@@ -87,4 +88,31 @@ func TestSyncStartsWithTheServerOfTheContinuousSession(t *testing.T) {
 			f.t.Errorf("the sync used %q, expected hub", result.Peer)
 		}
 	})
+}
+
+// Bug 1130. The foreign depot is cut off, so it acknowledges the move that the hub has refused.
+func TestForeignDepotDoesNotHideTheRefusalOfAHolder(t *testing.T) {
+	for _, upstreams := range [][]string{{"home", "depot", "hub"}, {"home", "depot", "second", "hub"}} {
+		t.Run(strings.Join(upstreams, ","), func(t *testing.T) {
+			runQuarantineTest(t, func(f *quarantineFixture) {
+				f.addHomeDepot()
+				f.grants["second"] = store.Access{Name: "second", Tier: store.TierDepot, Read: []string{"crew"}, WriteAll: true}
+				f.add("second", node.RoleDepot, node.Link{Upstreams: buildURLs("hub"), Channels: []string{"crew"}, Token: "second"})
+				waitUntilQuiescent()
+				f.setUnreachable("hub")
+				f.depot.reconnect()
+				f.connectTablet(upstreams...)
+				f.tablet.edit("order", "mistyped")
+				for range 2 {
+					_, err := f.tablet.Sync(f.t.Context(), databaseName, nil)
+					waitUntilQuiescent()
+					f.requireRefusal("mistyped")
+					if err == nil || !strings.Contains(err.Error(), "mistyped") {
+						f.t.Fatalf("the sync returned %v, expected the refusal", err)
+					}
+				}
+				f.requireQuarantine(len(upstreams) - 2)
+			})
+		})
+	}
 }

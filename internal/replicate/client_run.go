@@ -57,6 +57,7 @@ func (c *Client) RunOnce(ctx context.Context) (Result, error) {
 				partial, unrecovered = new(total), new(total)
 			case err == nil:
 				partial = new(total)
+				c.scheduleReturnToHolder(dial.serverIndex, result)
 			default:
 				failures = append(failures, err)
 				retryable = retryable || !IsRefusal(err)

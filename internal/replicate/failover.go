@@ -38,6 +38,8 @@ type failoverState struct {
 	hasMetHolder bool
 	// postponed lists the servers that postponePartialServer has moved to the end of the round.
 	postponed []int
+	// refusingHolder is the latest server of the round that has every requested channel and has reported a refusal, or nil.
+	refusingHolder *int
 
 	// lostServer has ended a session that had caught up. If it fails again, failoverDelay precedes the others.
 	lostServer    int
@@ -79,7 +81,7 @@ func (c *Client) selectFirstServer() int {
 func (c *Client) iterateRound(ctx context.Context, servers []int) iter.Seq[dialResult] {
 	return func(yield func(dialResult) bool) {
 		c.untried, c.repeatCount, c.hasOnlyLocalFailures, c.hasAvoidedSlowServer = servers, 0, true, false
-		c.hasMetHolder, c.postponed = false, nil
+		c.hasMetHolder, c.postponed, c.refusingHolder = false, nil, nil
 		for previousIndex := -1; len(c.untried) > 0 && ctx.Err() == nil; {
 			failoverDelay := c.failoverDelay
 			for dial := range c.iterateDials(ctx) {
@@ -133,6 +135,19 @@ func (c *Client) postponePartialServer(serverIndex int, options ClientOptions) f
 			return nil
 		}
 		return options.OnHello(peer)
+	}
+}
+
+// scheduleReturnToHolder follows an incomplete session of RunOnce. The result and the status are those of the latest server,
+// and one that lacks a channel acknowledges what it only forwards. So a holder that has reported a refusal is repeated after it.
+func (c *Client) scheduleReturnToHolder(serverIndex int, result Result) {
+	switch holder := c.refusingHolder; {
+	case len(result.MissingChannels) == 0:
+		if result.hasRelayedRefusals || result.Push.refusedCount > 0 && !result.isServerFull() {
+			c.refusingHolder = &serverIndex
+		}
+	case holder != nil && *holder != serverIndex && !slices.Contains(c.untried, *holder):
+		c.untried = append(c.untried, *holder)
 	}
 }
 
