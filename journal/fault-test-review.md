@@ -66,3 +66,16 @@ That review ends at 8cb3f5ea.
 | The model fails on any pending record that remains; the tests of bugs 756, 794 and 966 must pass | Stricter |
 
 b3e5d5a3 only adds a test.
+
+## Commits f4445746, 71daedf3, adf4d153, a1b81b64, e0cfe2ba and debe48d7
+
+| Change | Verdict |
+|---|---|
+| `bubbletest.Run` replaces `synctest.Test`; two tests are no longer parallel; the interop proxy's URL is atomic | As strict: no assertion changes. Only a race build runs those bubbles on one processor |
+| `sendHeader` gives each read and write a minute, instead of the whole connection | As strict in effect. The minute only ends a hung test, and a server that never answers still fails |
+| The memory budget test has a stall timeout of an hour, and waits for the whole body | As strict: the new condition implies the old one. `TestStalledClientsAreDisconnected` covers that timeout |
+| Every test target has a timeout of 30 minutes | Right: they only end hung runs |
+| The quorum test first replicates a probe | Accepted, but narrower. It no longer meets a `w=2` write that precedes a link's first connection, for which 202 is a valid answer. The assertions are unchanged |
+| `setMember` reads the parent and its members in one view | Right: the old helper could write one revision's members onto another. Any error but a missing document still fails |
+| The probe `key=00&time=1` | As strict: it only adds a probe. That key names no document, so it reaches the access check of `_retained`, but tests no write for a foreign document |
+| The test of the error response sends 2 MiB through a 64 KiB buffer, instead of 32 MiB | As strict: without the server's discarding read, it failed 10 of 10 runs |
