@@ -13,7 +13,6 @@ A holder that is only full is not repeated, so that edits which another depot ha
 
 **Cost.** One more session, in a sync that has met a refusal and reached no hub.
 
-**Left.** A later sync that reaches only the cut-off depot again shows the order as uploaded, until the tablet or that depot reaches a server that knows the refusal.
-This follows from the code and was not run. A depot's acknowledgement [is enough](../docs/status.md#pending-edits), and as a forwarder it may succeed where the holder failed.
+**Left.** [Bug 1131](bug-1131-failover-forgets-a-refusal.md), if the tablet reaches only the cut-off depot.
 
 **Test.** `TestForeignDepotDoesNotHideTheRefusalOfAHolder`. On real processes with two holders and two foreign depots, 3 of 5 rounds lost the refusal before the fix, and none after it.

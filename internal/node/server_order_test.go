@@ -7,6 +7,7 @@ import (
 
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -115,4 +116,23 @@ func TestForeignDepotDoesNotHideTheRefusalOfAHolder(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFailoverToACutOffForeignDepotKeepsARefusal(t *testing.T) {
+	knownbug.ExpectFailure(t, 1131, "the tablet has 0 pending edits after the failover")
+	runQuarantineTest(t, func(f *quarantineFixture) {
+		home := f.addHomeDepot()
+		f.setUnreachable("hub")
+		f.depot.reconnect()
+		f.connectTablet("home", "depot")
+		f.tablet.edit("order", "mistyped")
+		f.uploadEdits()
+		f.requireQuarantine(1)
+		f.requireRefusal("mistyped")
+		home.stop()
+		f.uploadEdits()
+		if count := f.tablet.getStatus().PendingEdits; count != 1 {
+			f.t.Fatalf("the tablet has %d pending edits after the failover, expected 1", count)
+		}
+	})
 }
