@@ -79,3 +79,9 @@ b3e5d5a3 only adds a test.
 | `setMember` reads the parent and its members in one view | Right: the old helper could write one revision's members onto another. Any error but a missing document still fails |
 | The probe `key=00&time=1` | As strict: it only adds a probe. That key names no document, so it reaches the access check of `_retained`, but tests no write for a foreign document |
 | The test of the error response sends 2 MiB through a 64 KiB buffer, instead of 32 MiB | As strict: without the server's discarding read, it failed 10 of 10 runs |
+
+## Commit 938722a6
+
+| Change | Verdict |
+|---|---|
+| The routing model's secrecy check takes the replaced moves from the last assignment that is no correction | Stricter than its parent. If the current assignment is no correction, the set is the same. Otherwise the body was exempt, and is now checked. Tried: 200 histories of each workload pass. Unlike before 20ce0a82, the crew of a corrected move may still get the body, even if no hub overrules the correction. That is wider than bug 1091 |

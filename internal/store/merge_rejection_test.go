@@ -8,6 +8,7 @@ import (
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/fieldmerge"
 	"github.com/portmere/coppice/test/bubbletest"
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -94,4 +95,38 @@ func TestDeletionOfAPrunedAncestorIsNoRejection(t *testing.T) {
 		requireEqual(t, "leaf count", len(hub.getLeaves("a")), leafCount)
 		requireEqual(t, "winner", hub.getLeaves("a")[0], winnerID)
 	})
+}
+
+// checkRelayedDeletion deletes 2-z on a lagging hub. A stock peer relays the tombstone to a hub that has pruned 2-z, and has the conflict 2-c.
+func checkRelayedDeletion(t *testing.T, policyText string) {
+	hub, lagging, channels := newHub(t), newHub(t), []string{"crew"}
+	policy, err := fieldmerge.ParsePolicy([]byte(policyText))
+	require.NoError(t, err)
+	require.NoError(t, hub.store.SetPolicy(hub.db.Name(), policy))
+	require.NoError(t, hub.db.SetRevsLimit(3))
+	pushStockEdits(t, hub.Handle, newStockEdit(t, channels, "2-z", "1-r"))
+	require.NoError(t, copyDocument(t, hub.Handle, lagging.Handle, "a", false).Err)
+	tombstone := newStockEdit(t, nil, "3-tombstone", "2-z", "1-r")
+	pushStockEdits(t, lagging.Handle, tombstone)
+
+	winnerID := "2-z"
+	for generation := 3; generation <= 20; generation++ {
+		childID := fmt.Sprint(generation, "-e")
+		pushStockEdits(t, hub.Handle, newStockEdit(t, channels, childID, winnerID))
+		winnerID = childID
+	}
+	pushStockEdits(t, hub.Handle, newStockEdit(t, channels, "2-c", "1-r"))
+	offerRevisions(t, hub.Handle, winnerID, "2-c", "3-tombstone")
+	pushStockEdits(t, hub.Handle, tombstone)
+	require.NoError(t, copyDocument(t, lagging.Handle, hub.Handle, "a", false).Err)
+	hub.requireDeleteConflict("a", true)
+}
+
+func TestRelayedDeletionStaysADeleteConflict(t *testing.T) {
+	checkRelayedDeletion(t, `{"history_days":45}`)
+}
+
+func TestRelayedDeletionStaysADeleteConflictWithAutomaticMerges(t *testing.T) {
+	knownbug.ExpectFailure(t, 1086, "HasDeleteConflict")
+	checkRelayedDeletion(t, `{"history_days":45,"auto_merge":true}`)
 }

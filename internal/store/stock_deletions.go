@@ -42,12 +42,18 @@ func (h *Handle) inferStockDeletions(t *transaction, c *change, edit *Edit) (del
 		}
 		if verdicts[parent] {
 			deletions = append(deletions, routing.Deletion{Revision: path[0].RoutingRevision()})
-		} else if c.history != nil && t.isParentPrunedAncestor(c, parent, livePaths) {
+		} else if t.mayServersMerge() && t.isParentPrunedAncestor(c, parent, livePaths) {
 			// The sender has deleted a false conflict, and keeps its descendant. The mark keeps that from undoing an automatic merge.
+			// It also overrides the mark of a real deletion that the sender only relays (bug 1086).
 			deletions = append(deletions, routing.Deletion{Revision: path[0].RoutingRevision(), IsOverridden: true})
 		}
 	}
 	return deletions
+}
+
+// mayServersMerge reports whether the policy may have auto_merge. A tablet knows only whether its upstream keeps history.
+func (t *transaction) mayServersMerge() bool {
+	return t.keepsHistory && (t.database.isTablet() || t.database.Policy().AutoMerge)
 }
 
 // isParentPrunedAncestor reports whether parent was pruned, and precedes one of paths.

@@ -259,3 +259,28 @@ func TestReaderThatAlternatesBetweenPeeredHubsAndADepotReachesTheEnd(t *testing.
 		require.WaitUntil(t, "both feeds are idle", func() bool { return reader.readPage(t, hub)+reader.readPage(t, depot) == 0 })
 	}
 }
+
+// Neither depot changes while it is offline, so each needs to repeat its feed at most once.
+func TestReaderThatAlternatesBetweenOfflineDepotsReachesTheEnd(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 1085, "expected a round without rows")
+	const orderCount, roundCount = 5, 10
+	c, fleet := addFleet(t, 1, 2, 0)
+	fleet.Depots[1].Config.Links[0].Channels = fleet.Depots[0].Config.Links[0].Channels
+	require.NoError(t, c.Start(t.Context()))
+	require.NoError(t, writeOrders(t.Context(), fleet.Hubs[0], "order", orderCount))
+	for _, depot := range fleet.Depots {
+		require.WaitUntil(t, "the depot has the orders", func() bool { return len(listDocumentIDs(t, depot)) == orderCount })
+	}
+	setHubsOnline(t, false, fleet.Depots...)
+	reader := newWinnerReader("")
+	var rowCounts []int
+	for range roundCount {
+		rowCount := reader.readPage(t, fleet.Depots[0]) + reader.readPage(t, fleet.Depots[1])
+		if rowCount == 0 {
+			return
+		}
+		rowCounts = append(rowCounts, rowCount)
+	}
+	t.Errorf("the rounds had %v rows, expected a round without rows", rowCounts)
+}
