@@ -245,3 +245,18 @@ func TestResolutionOfAWideStateShortensEachTombstoneOnce(t *testing.T) {
 	}
 	checkValid(t, s)
 }
+
+// Bug 1120: the first branch with the root of the incoming path is a tombstone whose own path ends there.
+func TestSuccessorKeepsThePathOfALosingLeaf(t *testing.T) {
+	s, options := new(State), Options{Writer: 1, RevsLimit: 100}
+	addTestPath(t, s, newTestPath("live", 11, 10, 1), options)
+	addTestPath(t, s, newTestPath("resolved", 11, 10, 1), options)
+	deleteLeaf(t, s, newTestID(11, "resolved"), options)
+	addTestPath(t, s, newTestPath("winner", 14, 1, 1), options)
+	s = reloadState(t, s)
+	addTestPath(t, s, newTestPath("live", 12, 10, 10), options)
+	checkValid(t, s)
+	if actual, expected := s.Path(newTestID(12, "live")), newTestPath("live", 12, 10, 1); !slices.Equal(actual, expected) {
+		t.Fatalf("Path = %v, expected %v", actual, expected)
+	}
+}

@@ -33,6 +33,7 @@ func (m *merger) joinPaths() {
 			}
 		}
 	}
+	m.joinReplacedPaths(maxAncestors)
 	if len(s.branches) > maxNarrowLeaves {
 		m.extendWidePaths(maxAncestors)
 	} else {
@@ -45,6 +46,19 @@ func (m *merger) joinPaths() {
 	m.pruneAddedPaths(maxAncestors)
 	if m.options.OnPrune != nil {
 		m.reportRemovedPaths()
+	}
+}
+
+// joinReplacedPaths gives each successor the older ancestors of the leaf that it replaces.
+// The holder of its root may have been another branch, such as a tombstone whose path ends at that fork.
+func (m *merger) joinReplacedPaths(maxAncestors int) {
+	for _, local := range m.decided {
+		if b := local.successor; b != nil && b.isAdded() {
+			p, source := b.getPath(), local.getPath()
+			if p.canGrow(maxAncestors) && source.getRootGeneration() < p.getRootGeneration() && source.hasAncestor(p.getRoot()) {
+				b.ancestors = p.joinAncestors(source, maxAncestors)
+			}
+		}
 	}
 }
 
