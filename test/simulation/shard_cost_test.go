@@ -30,7 +30,12 @@ func (s *authServer) countCommits() int { return int(s.process.node.Store().Stat
 
 // startStorm lets the first tablet open 5 sessions a second at the first gateway.
 func (f *shardFleet) startStorm(t *testing.T) (stop func()) {
-	tablet, stopping, stopped := f.servers[len(f.hubs)+len(f.gateways)].process.node, make(chan struct{}), make(chan struct{})
+	// A one-shot sync begins with the server of the continuous session, which may have failed over while the gateways started.
+	server := f.servers[len(f.hubs)+len(f.gateways)]
+	server.losePower()
+	server.link.Upstreams = server.link.Upstreams[:1]
+	server.startProcess()
+	tablet, stopping, stopped := server.process.node, make(chan struct{}), make(chan struct{})
 	go func() {
 		defer close(stopped)
 		for {
