@@ -359,6 +359,9 @@ func (e Failed) apply(m *Machine) {
 func (e RoundEnded) apply(m *Machine) {
 	s := m.sources[e.Source]
 	ended := s.round
+	if ended.sawUnavailable { // A server that cannot authenticate anyone has not withdrawn its denial.
+		ended.denialReason = cmp.Or(ended.denialReason, s.previousRound.denialReason)
+	}
 	s.round, s.previousRound = round{}, ended
 	if e.IsPartial {
 		s.recordPass(ended.sawInterruption)
