@@ -34,6 +34,9 @@ func TestTwoHubsDoNotIgnoreAThirdThatHasRevokedTheirKey(t *testing.T) {
 			issued, err := f.hubs[0].process.authenticator.Issue(auth.IssueRequest{Credentials: []auth.Credential{{Name: hub.name}}, Replace: true})
 			require.NoError(t, err)
 			hub.link.Token = issued[0].Token
+		}
+		// A link that resumes writes credential records, which would conflict with a later issue.
+		for _, hub := range f.hubs {
 			require.NoError(t, hub.process.node.SetLink(hub.link))
 		}
 		time.Sleep(quietTime)
