@@ -131,7 +131,7 @@ func (e *exchange) openDatabase() error {
 }
 
 // writingPatterns lists the routes with PermissionDatabase whose POST is no query.
-var writingPatterns = []string{"/{db}", "/{db}/_bulk_docs", "/{db}/_resolve/{id}", "/{db}/_revert/{id}", "/{db}/_rollback_report"}
+var writingPatterns = []string{"/{db}", "/{db}/_bulk_docs", "/{db}/_resolve/{id}", "/{db}/_revert/{id}", "/{db}/_rollback_report", "/{db}/_retained"}
 
 // changesState tells that the response reports a change. It is then sent even if access has ended since, as by that change.
 func (r *Route) changesState() bool {

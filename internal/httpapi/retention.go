@@ -6,10 +6,27 @@ import (
 	"strconv"
 
 	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/store"
 )
 
-// putRetention stores one _retained line of an export.
+// matchRetentions answers with the offered retentions that need putRetention.
+func (h *syncHandler) matchRetentions() error {
+	var page node.RetentionPage
+	data, err := h.readBody(MaxQueryRequestBytes)
+	if err == nil {
+		err = h.unmarshalRequest(data, &page)
+	}
+	if err == nil {
+		page.Retentions, err = h.handle.MatchRetentions(h.request.Context(), page.Retentions)
+	}
+	if err != nil {
+		return err
+	}
+	return h.sendJSON(http.StatusOK, page)
+}
+
+// putRetention stores one _retained line of an export, or a retention of another server.
 func (h *syncHandler) putRetention() error {
 	key, keyError := hex.DecodeString(h.query.Get("key"))
 	seconds, timeError := strconv.ParseInt(h.query.Get("time"), 10, 64)
@@ -18,7 +35,7 @@ func (h *syncHandler) putRetention() error {
 	}
 	body, err := h.openBody(document.MaxAttachmentBytes)
 	if err == nil {
-		err = h.handle.Database().ImportRetention(h.request.Context(), store.Retention{Key: key, Seconds: seconds}, body)
+		err = h.server.node.ImportRetention(h.request.Context(), h.handle, store.Retention{Key: key, Seconds: seconds}, body)
 	}
 	if err != nil {
 		return err

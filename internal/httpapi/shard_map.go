@@ -117,7 +117,7 @@ func (h *shardMapHandler) importState() error {
 	if err != nil {
 		return err
 	}
-	return h.sendResult(node.ImportReplicaState(h.request.Context(), database, page))
+	return h.sendResult(h.server.node.ImportReplicaState(h.request.Context(), database, page))
 }
 
 func (h *shardMapHandler) importRetention() error {

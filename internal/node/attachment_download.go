@@ -239,11 +239,15 @@ func (l *link) sendAttachmentRequest(ctx context.Context, serverURL string, quer
 }
 
 func (l *link) sendDatabaseRequest(ctx context.Context, method, serverURL, endpoint string, query url.Values) (*http.Response, error) {
+	return l.sendDatabaseContent(ctx, method, serverURL, endpoint, query, nil)
+}
+
+func (l *link) sendDatabaseContent(ctx context.Context, method, serverURL, endpoint string, query url.Values, body io.Reader) (*http.Response, error) {
 	baseURL, header, err := remote.SplitCredentials(serverURL, buildTokenHeader(l.getToken()))
 	if err != nil {
 		return nil, err
 	}
-	request, err := http.NewRequestWithContext(l.bindAuthority(ctx), method, baseURL+"/"+remote.EscapeSegment(l.getRemoteName())+"/"+endpoint+"?"+query.Encode(), nil)
+	request, err := http.NewRequestWithContext(l.bindAuthority(ctx), method, baseURL+"/"+remote.EscapeSegment(l.getRemoteName())+"/"+endpoint+"?"+query.Encode(), body)
 	if err != nil {
 		return nil, err
 	}

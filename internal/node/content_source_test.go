@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"strings"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/internal/store/layout"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -94,4 +96,32 @@ func TestConnectedTabletSuppliesMissingContentThatItGetsLater(t *testing.T) {
 		waitUntilQuiescent()
 		require.NoError(t, f.hub1.fetchPhoto("a", f.photo))
 	})
+}
+
+func TestHubConfirmsWritesAfterItsFirstImportedRetention(t *testing.T) {
+	const content = "a removed photo"
+	sha := sha256.Sum256([]byte(content))
+	contentKey := fmt.Appendf(nil, "%s%sorder", layout.RetainedPrefix, sha)
+	channelKey := fmt.Appendf(nil, "%s%s\x05ordercrew", layout.FormerChannelPrefix, sha)
+	for _, isPage := range []bool{false, true} {
+		t.Run(fmt.Sprint("page=", isPage), func(t *testing.T) {
+			runWithTwoHubs(t, func(t *testing.T, _ *fleet, hub1, hub2 *member) {
+				for index, key := range [][]byte{channelKey, contentKey} {
+					waitUntilQuiescent()
+					retention := store.Retention{Key: key, Seconds: time.Now().Unix(), Length: int64(len(content))}
+					if isPage {
+						_, err := hub1.ImportReplicaState(t.Context(), hub1.getDatabase(), node.ReplicaState{Retentions: []store.Retention{retention}})
+						require.NoError(t, err)
+					} else {
+						require.NoError(t, hub1.ImportRetention(t.Context(), hub1.getHandle(), retention, strings.NewReader(content)))
+					}
+					hub1.edit("order", "crew")
+					require.NoError(t, hub1.waitUntilReplicated("order", 10*time.Second))
+					if actual, expected := hub2.getDatabase().HasOnDemandNodes(), index == 1; actual != expected {
+						t.Errorf("after the key %q, HasOnDemandNodes of the peer is %t, expected %t", key, actual, expected)
+					}
+				}
+			})
+		})
+	}
 }

@@ -260,12 +260,9 @@ func (r *uploadRecorder) isRetentionAnnounced() bool {
 	return r.announcesOnDemand || r.peer.HasOnDemandNodes || !r.link.database.HasOnDemandNodes()
 }
 
-// noteOnDemandNodes records what peer has announced before any change is merged. It replaces the
+// noteOnDemandNodes records that database must retain attachments. It replaces the
 // sessions of every shard of l, which may be nil, whose servers have not been told.
-func (n *Node) noteOnDemandNodes(database *store.Database, l *link, peer *protocol.Hello) error {
-	if !peer.HasOnDemandNodes {
-		return nil
-	}
+func noteOnDemandNodes(database *store.Database, l *link) error {
 	if !database.HasOnDemandNodes() {
 		if err := database.NoteOnDemandNodes(); err != nil {
 			return err
@@ -275,18 +272,17 @@ func (n *Node) noteOnDemandNodes(database *store.Database, l *link, peer *protoc
 		return nil
 	}
 	for _, member := range l.members {
-		member.replaceUnannouncedSessions()
+		member.mutex.Lock()
+		member.followReplicasLocked()
+		member.mutex.Unlock()
 	}
 	return nil
 }
 
-func (l *link) replaceUnannouncedSessions() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for _, r := range l.listSessionsLocked() {
-		if !r.isRetentionAnnounced() && r.interrupt != nil {
-			r.interrupt(errReconnect)
-		}
+// followOnDemandNodes records what peer has announced before any change is merged.
+func followOnDemandNodes(database *store.Database, l *link, peer *protocol.Hello) error {
+	if !peer.HasOnDemandNodes {
+		return nil
 	}
-	l.followReplicasLocked()
+	return noteOnDemandNodes(database, l)
 }

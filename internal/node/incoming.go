@@ -170,7 +170,7 @@ func (s *incomingSession) handleHello(peer *protocol.Hello) error {
 			return err
 		}
 	}
-	if err := n.noteOnDemandNodes(database, s.link, peer); err != nil {
+	if err := followOnDemandNodes(database, s.link, peer); err != nil {
 		return err
 	}
 	s.peer = peer

@@ -96,7 +96,7 @@ func (l *link) recordSession(options *replicate.ClientOptions, group *serverGrou
 		}
 		if l.node.options.Role == RoleHub {
 			defer notify.Send(l.attachments.peerAnswers)
-			return l.node.noteOnDemandNodes(l.database, l, peer)
+			return followOnDemandNodes(l.database, l, peer)
 		}
 		return nil
 	}

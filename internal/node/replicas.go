@@ -170,12 +170,19 @@ func (l *link) withdrawReplacedSessionsLocked(peer *protocol.Hello) {
 	}
 }
 
-// followReplicasLocked must follow each change of a session or of its Replicas.
+// followReplicasLocked must follow each change of a session or of its Replicas. It replaces a session
+// whose server has not been told to retain attachments, because that one can never count.
 func (l *link) followReplicasLocked() {
 	var current protocol.Replicas
 	for _, r := range l.listSessionsLocked() {
+		if !r.isRetentionAnnounced() {
+			if r.interrupt != nil {
+				r.interrupt(errReconnect)
+			}
+			continue
+		}
 		isBetter := cmp.Or(cmp.Compare(r.replicas.Sequence, current.Sequence), len(current.Excluded)-len(r.replicas.Excluded)) > 0
-		if isBetter && r.isRetentionAnnounced() && l.node.isConfirmingPeer(l.database, r.peer.Name) {
+		if isBetter && l.node.isConfirmingPeer(l.database, r.peer.Name) {
 			current = r.replicas
 		}
 	}

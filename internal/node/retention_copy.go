@@ -116,10 +116,11 @@ func (m *attachmentManager) runRetentionCopies() {
 	}
 }
 
-// copyManualRetentions ends the sync of a hub whose link does not run runRetentionCopies.
+// copyManualRetentions ends the sync of a hub whose link does not run runRetentionCopies, and that of a stopped server, which no other node can ask.
 func (m *attachmentManager) copyManualRetentions(ctx context.Context) (err error) {
 	l := m.link
-	if !m.copiesRetentions() || !l.isManual() || !l.database.HasOnDemandNodes() {
+	isStoppedServer := l.node.options.ManualOnly && l.node.options.Role != RoleTablet
+	if !m.copiesRetentions() && !isStoppedServer || !l.isManual() || !l.database.HasOnDemandNodes() {
 		return nil
 	}
 	for source, group := range l.groups {
@@ -129,6 +130,14 @@ func (m *attachmentManager) copyManualRetentions(ctx context.Context) (err error
 		})
 		l.mutex.Unlock()
 		if index < 0 {
+			continue
+		}
+		if isStoppedServer {
+			if failure := l.uploadRetentions(ctx, group.urls[index]); failure != nil {
+				err = errors.Join(err, fmt.Errorf("%w: %w", ErrIncomplete, failure))
+			}
+		}
+		if !m.copiesRetentions() {
 			continue
 		}
 		failure := l.node.supervisor.RunOnline(ctx, func(ctx context.Context) error { return m.copyRetentions(ctx, group.urls[index]) })

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/protocol"
@@ -20,7 +22,7 @@ import (
 // ConversionPath is the endpoint at which a former hub reports that the shards hold its documents.
 const ConversionPath = "/_shards/conversion"
 
-const conversionPollInterval = 200 * time.Millisecond
+const conversionPollInterval, conversionRetryDelay = 200 * time.Millisecond, 3 * time.Second
 
 // CheckConverted returns ErrNotReady while the shards may lack the documents of a former hub.
 func (n *Node) CheckConverted() error {
@@ -30,7 +32,7 @@ func (n *Node) CheckConverted() error {
 	return nil
 }
 
-// runConversion runs on a gateway that has been a hub. It reports once both regions hold every document that it held at the call.
+// runConversion runs on a gateway that has been a hub. It reports once both regions hold every document that it held at the call, and its retentions.
 // Pending records do not count, because no client reads them as documents.
 func (f *shardFollower) runConversion() {
 	n := f.node
@@ -38,7 +40,7 @@ func (f *shardFollower) runConversion() {
 	var historyPosition uint64
 	// excludedIDs has the documents that every report since sequence has excluded. A busy gateway always excludes some.
 	var excludedIDs []string
-	isCovered := false
+	isCovered, hasUploadedRetentions := false, false
 	for notify.Sleep(n.supervisor.Lifetime(), conversionPollInterval) && n.GetShardMap().AwaitsFormerHub(n.options.Name) {
 		database, err := n.store.Database(f.link.Database)
 		if err != nil {
@@ -54,10 +56,36 @@ func (f *shardFollower) runConversion() {
 			excludedIDs = slices.DeleteFunc(excludedIDs, func(id string) bool { return store.IsPendingRecordID(id) || replicas.Covers(id, *sequence) })
 			excludedIDs = f.omitIncompleteDocuments(database, excludedIDs)
 		}
-		if isCovered && len(excludedIDs) == 0 {
-			f.reportConversion()
+		if !isCovered || len(excludedIDs) > 0 {
+			continue
 		}
+		if !hasUploadedRetentions {
+			if err := f.uploadRetentions(); err != nil {
+				n.logger.Warn("cannot copy the retained attachments to the shards; retrying", "error", err)
+				notify.Sleep(n.supervisor.Lifetime(), conversionRetryDelay)
+				continue
+			}
+			hasUploadedRetentions = true
+		}
+		f.reportConversion()
 	}
+}
+
+// uploadRetentions sends each retention to both replicas of its shard.
+func (f *shardFollower) uploadRetentions() error {
+	l := f.node.getLink(f.link.Database)
+	if l == nil {
+		return ErrNoLink
+	}
+	return f.node.supervisor.RunOnline(l.lifetime, func(ctx context.Context) error {
+		var group errgroup.Group
+		for _, member := range l.members {
+			for _, serverURL := range member.settings.Upstreams {
+				group.Go(func() error { return member.uploadRetentions(ctx, serverURL) })
+			}
+		}
+		return group.Wait()
+	})
 }
 
 // hasUploadedHistory reports whether a replica of each shard has the history up to position. It follows the documents in each session.

@@ -41,16 +41,13 @@ func (n *Node) OpenReceivingReplica(name string) (*store.Database, error) {
 }
 
 // ImportReplicaState durably stores page in database.
-func ImportReplicaState(ctx context.Context, database *store.Database, page ReplicaState) (missing ReplicaState, err error) {
+func (n *Node) ImportReplicaState(ctx context.Context, database *store.Database, page ReplicaState) (missing ReplicaState, err error) {
 	for _, retention := range page.Retentions {
 		if database.CopyRetention(ctx, retention) != nil {
 			missing.Retentions = append(missing.Retentions, retention)
 		}
 	}
-	if len(page.Retentions) > 0 && !database.HasOnDemandNodes() {
-		err = database.NoteOnDemandNodes()
-	}
-	if err == nil && page.RevsLimit != 0 {
+	if err = n.noteImportedRetentions(database, page.Retentions...); err == nil && page.RevsLimit != 0 {
 		err = database.SetRevsLimit(page.RevsLimit)
 	}
 	return missing, cmp.Or(err, database.ImportLocalRecords(page.Local), database.WaitUntilDurable())
@@ -82,12 +79,8 @@ func (n *Node) copyLocalRecords(ctx context.Context, database *store.Database, t
 }
 
 func (n *Node) copyReplicaRetentions(ctx context.Context, database *store.Database, target shard.Hub) error {
-	handle, query := database.WithAccess(store.FullAccess), "?database="+url.QueryEscape(database.Name())
-	for afterKey := []byte(nil); ; {
-		page, err := handle.ListRetentions(afterKey)
-		if err != nil || len(page) == 0 {
-			return err
-		}
+	query := "?database=" + url.QueryEscape(database.Name())
+	return database.VisitRetentionPages(func(page []store.Retention) error {
 		var missing ReplicaState
 		if err := n.sendReplicaState(ctx, database, target, ReplicaState{Retentions: page}, &missing); err != nil {
 			return err
@@ -98,8 +91,8 @@ func (n *Node) copyReplicaRetentions(ctx context.Context, database *store.Databa
 				return err
 			}
 		}
-		afterKey = page[len(page)-1].Key
-	}
+		return nil
+	})
 }
 
 func (n *Node) uploadRetention(ctx context.Context, database *store.Database, target shard.Hub, path string, retention store.Retention) error {

@@ -123,24 +123,30 @@ func (t *transaction) isOwnBlob(c *change, sha [32]byte) (bool, error) {
 	return t.reader.isRetainedFor(sha, c.id)
 }
 
+// mayReadContent is the access rule of ServeOnDemand. Unless channel is "", only that grant of h counts.
+func (h *Handle) mayReadContent(r *reader, pointer *layout.Header, id string, sha [32]byte, channel string) (bool, error) {
+	scope := h.read
+	if channel != "" {
+		scope = layout.NewChannelSet([]string{channel}, false).Intersect(h.read)
+	}
+	isAllowed := h.canRead(pointer) && scope.MeetsCurrentChannels(pointer.Channels)
+	if !isAllowed && pointer.Exists() && scope.MeetsHistory(pointer.Channels) && (h.access.Tier == TierDepot || h.isTrusted()) {
+		if isAllowed = h.access.ReadAll && channel == ""; !isAllowed {
+			return r.wasReadableWith(sha, id, scope)
+		}
+	}
+	return isAllowed, nil
+}
+
 // ServeOnDemand opens content that the readable document has, or has had and this server retains. It asks its clients for
 // content that it lacks, and with mayForward other servers. A depot, which forwards edits, may also name a document that it can
 // no longer read, but only for content that the document had until then.
 func (h *Handle) ServeOnDemand(ctx context.Context, request AttachmentRequest, mayForward bool) (*blob.Reader, error) {
 	d, id, sha := h.database, request.ID, request.Attachment.SHA256
 	defer d.blobs.Protect(sha)()
-	scope := h.read
-	if request.Channel != "" {
-		scope = layout.NewChannelSet([]string{request.Channel}, false).Intersect(h.read)
-	}
 	var isRetained bool
-	if err := d.readLocked(id, func(r *reader, pointer *layout.Header) (err error) {
-		isAllowed := h.canRead(pointer) && scope.MeetsCurrentChannels(pointer.Channels)
-		if !isAllowed && pointer.Exists() && scope.MeetsHistory(pointer.Channels) && (h.access.Tier == TierDepot || h.isTrusted()) {
-			if isAllowed = h.access.ReadAll && request.Channel == ""; !isAllowed {
-				isAllowed, err = r.wasReadableWith(sha, id, scope)
-			}
-		}
+	if err := d.readLocked(id, func(r *reader, pointer *layout.Header) error {
+		isAllowed, err := h.mayReadContent(r, pointer, id, sha, request.Channel)
 		if !isAllowed {
 			return cmp.Or(err, fmt.Errorf("%w: %w", ErrNotFound, ErrAbsentOnServer))
 		}

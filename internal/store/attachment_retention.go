@@ -24,8 +24,9 @@ const (
 	depotRetention = 30 * 24 * time.Hour
 )
 
+// getRetention treats a gateway like a hub, because it may have been one, and the shards may not have its retentions yet.
 func (d *Database) getRetention() time.Duration {
-	if d.isHub() {
+	if d.isHub() || d.engine.store.options.ShardLayout.Count > 0 {
 		return AttachmentRetention
 	}
 	return depotRetention

@@ -68,6 +68,20 @@ func (h *Handle) ListRetentions(afterKey []byte) (retentions []Retention, err er
 	return retentions, nil
 }
 
+// VisitRetentionPages calls visit with each page of ListRetentions.
+func (d *Database) VisitRetentionPages(visit func([]Retention) error) error {
+	for afterKey := []byte(nil); ; {
+		page, err := d.WithAccess(FullAccess).ListRetentions(afterKey)
+		if err != nil || len(page) == 0 {
+			return err
+		}
+		afterKey = page[len(page)-1].Key
+		if err := visit(page); err != nil {
+			return err
+		}
+	}
+}
+
 // findBlobLength counts a file with an unreadable trailer, such as a truncated one, as absent.
 func (d *Database) findBlobLength(sha [32]byte) (length int64, isPresent bool) {
 	info, release, isPresent := d.blobs.Pin(sha)

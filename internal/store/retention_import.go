@@ -2,11 +2,17 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/portmere/coppice/internal/binread"
 	"github.com/portmere/coppice/internal/store/layout"
 )
 
@@ -19,21 +25,141 @@ func (r Retention) DecodeContentKey() (sha [32]byte, id string, hasContent bool)
 	return [32]byte(suffix), string(suffix[len(sha):]), true
 }
 
-// ImportRetention is CopyRetention for an exported retention, with its content if it has one.
-func (d *Database) ImportRetention(ctx context.Context, retention Retention, content io.Reader) error {
-	if sha, id, hasContent := retention.DecodeContentKey(); hasContent {
+// A retentionKey is a decoded Retention.Key. channel is set only for layout.FormerChannelPrefix.
+type retentionKey struct {
+	sha        [32]byte
+	id         string
+	channel    []byte
+	hasContent bool
+}
+
+func (r Retention) decodeKey() (key retentionKey, err error) {
+	if key.sha, key.id, key.hasContent = r.DecodeContentKey(); key.hasContent {
+		return key, nil
+	}
+	if suffix, hasPrefix := bytes.CutPrefix(r.Key, []byte(layout.FormerChannelPrefix)); hasPrefix && len(suffix) > len(key.sha) {
+		decoder := binread.Decoder{Data: suffix[len(key.sha):]}
+		key.sha, key.id = [32]byte(suffix), string(decoder.ReadField())
+		if key.channel = decoder.Data; key.id != "" {
+			return key, nil
+		}
+	}
+	return key, fmt.Errorf("%w: retention with the key %.100q", ErrInvalidArgument, r.Key)
+}
+
+// DecodeSHA256 returns the blob of r, which ListRetentions has listed.
+func (r Retention) DecodeSHA256() [32]byte {
+	key, _ := r.decodeKey()
+	return key.sha
+}
+
+// checkRetentionSender refuses every credential but those of servers and admins.
+func (h *Handle) checkRetentionSender() error {
+	if !h.trustsLeaves() && h.access.Tier != TierDepot {
+		return fmt.Errorf("%w: storing a retained attachment needs a server's or an admin's credential", ErrForbidden)
+	}
+	return nil
+}
+
+// checkRetentionWrite lets a depot store a retention for a document that it may edit, and name only a former channel that it reads.
+func (h *Handle) checkRetentionWrite(key retentionKey, pointer *layout.Header) error {
+	if !key.hasContent && !h.read.Contains(key.channel) {
+		return fmt.Errorf("%w: no read grant for channel %.200q", ErrForbidden, key.channel)
+	}
+	return h.checkWriteRules(key.id, pointer, nil)
+}
+
+// MatchRetentions returns the retentions of page that need ImportRetention, and stores the others if they are later than those of the
+// database. It looks only at this server's keys and files: the result of a search is not kept.
+func (h *Handle) MatchRetentions(ctx context.Context, page []Retention) (missing []Retention, err error) {
+	if err := h.checkRetentionSender(); err != nil {
+		return nil, err
+	}
+	const concurrency = 64 // Concurrent commits share an fsync.
+	isMatched := make([]bool, len(page))
+	var group errgroup.Group
+	group.SetLimit(concurrency)
+	for index, retention := range page {
+		group.Go(func() (err error) {
+			isMatched[index], err = h.matchRetention(ctx, retention)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	for index, retention := range page {
+		if !isMatched[index] {
+			missing = append(missing, retention)
+		}
+	}
+	return missing, h.database.WaitUntilDurable()
+}
+
+func (h *Handle) matchRetention(ctx context.Context, retention Retention) (isMatched bool, err error) {
+	key, err := retention.decodeKey()
+	if err := cmp.Or(err, ctx.Err()); err != nil {
+		return false, err
+	}
+	d, needsWrite := h.database, false
+	defer d.blobs.Protect(key.sha)()
+	_, isPresent := d.findBlobLength(key.sha)
+	if err := d.readLocked(key.id, func(r *reader, pointer *layout.Header) error {
+		hasKey, keyError := r.containsKey(d.space.AppendKey(nil, layout.KindMetadata, string(retention.Key)))
+		isRetained, retentionError := r.isRetainedFor(key.sha, key.id)
+		isReferenced, referenceError := r.containsKey(buildReferenceKey(d.space, key.sha, key.id))
+		isMissing, markerError := r.hasMissingMarker(key.sha, key.id)
+		isReadable, accessError := h.mayReadContent(r, pointer, key.id, key.sha, "")
+		// A digest is no credential, so only content that h could download needs no upload.
+		isMatched = isPresent && !isMissing && (isRetained || isReferenced) && (isReadable || h.trustsLeaves())
+		if !key.hasContent {
+			isMatched = isMatched || h.trustsLeaves() || hasKey && h.read.Contains(key.channel)
+		}
+		// Content that the document still has is retained from its removal on.
+		needsWrite = isMatched && (hasKey || !key.hasContent) && h.checkRetentionWrite(key, pointer) == nil
+		return errors.Join(keyError, retentionError, referenceError, markerError, accessError)
+	}); err != nil || !needsWrite {
+		return isMatched, err
+	}
+	return true, d.storeSentRetention(ctx, retention)
+}
+
+// ImportRetention durably stores a retention of an export or of another server. content is that of its attachment.
+// For a former channel, it only proves that a depot has what that channel's readers may then download.
+func (h *Handle) ImportRetention(ctx context.Context, retention Retention, content io.Reader) error {
+	d := h.database
+	key, err := retention.decodeKey()
+	if err := cmp.Or(h.checkRetentionSender(), err); err != nil {
+		return err
+	}
+	if err := d.readLocked(key.id, func(_ *reader, pointer *layout.Header) error { return h.checkRetentionWrite(key, pointer) }); err != nil {
+		return err
+	}
+	sha := key.sha
+	if key.hasContent {
 		info, release, err := d.PutBlob(content)
 		if err != nil {
 			return err
 		}
 		defer release()
-		if info.SHA256 != sha {
-			return fmt.Errorf("%w: the retained attachment of %q has the SHA-256 %x, expected %x", ErrInvalidArgument, id, info.SHA256, sha)
+		sha = info.SHA256
+	} else if !h.trustsLeaves() {
+		hash := sha256.New()
+		if _, err := io.Copy(hash, content); err != nil {
+			return err
 		}
+		hash.Sum(sha[:0])
 	}
-	retention.Seconds = min(retention.Seconds, time.Now().Unix())
-	if err := d.CopyRetention(ctx, retention); err != nil || d.HasOnDemandNodes() {
-		return err
+	if sha != key.sha {
+		return fmt.Errorf("%w: the retained attachment of %q has the SHA-256 %x, expected %x", ErrInvalidArgument, key.id, sha, key.sha)
 	}
-	return d.NoteOnDemandNodes()
+	if err = d.storeSentRetention(ctx, retention); err == nil && key.hasContent {
+		err = d.clearMissingMarker(key.id, sha)
+	}
+	return cmp.Or(err, d.WaitUntilDurable())
+}
+
+// storeSentRetention is CopyRetention for content that is here, from a sender whose clock may be ahead.
+func (d *Database) storeSentRetention(ctx context.Context, retention Retention) error {
+	return d.CopyRetention(ctx, Retention{Key: retention.Key, Seconds: min(retention.Seconds, time.Now().Unix())})
 }

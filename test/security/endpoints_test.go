@@ -47,7 +47,7 @@ var requiredLevels = map[level][]string{
 		"POST /{db}/_find", "POST /{db}/_count", "POST /{db}/_explain", "GET /{db}/_index",
 		"GET /{db}/_conflicts", "POST /{db}/_resolve/{id}", "GET /{db}/_tree/{id}", "GET /{db}/_sync", "GET /{db}/_attachment",
 		"GET /{db}/_diff/{id}", "GET /{db}/_history/{id}", "POST /{db}/_revert/{id}", "GET /{db}/_policy",
-		"POST /{db}/_rollback_report", // These also refuse a tablet.
+		"POST /{db}/_rollback_report", "POST,PUT /{db}/_retained", // These also refuse a tablet.
 	},
 	levelAdmin: {
 		"GET /_status", "GET /_utils/api/{path}", "GET /_active_tasks", "POST /_replicate", "PUT /_online", "POST /_acknowledge_damage", "GET /_backup", "PUT /_backup/{id}", "GET /metrics", "GET /_debug/pprof/{path}",
@@ -56,7 +56,7 @@ var requiredLevels = map[level][]string{
 		"GET,DELETE /{db}/_refused/{id}", "POST /{db}/_index", "POST /{db}/_index/_bulk_delete", "DELETE /{db}/_index/{path}",
 		"GET /{db}/_quarantine", "GET,DELETE /{db}/_quarantine/{id}", "GET /{db}/_quarantine/{id}/{attachment}", "POST /{db}/_quarantine/{id}/_release",
 		"POST /_objects/migrate", "GET /_objects/holds", "DELETE /_objects/holds/{id}",
-		"PUT /{db}/_retained", "PUT /_attachments_paused", "GET /{db}/_pins", "PUT,DELETE /{db}/_pins/{id}",
+		"PUT /_attachments_paused", "GET /{db}/_pins", "PUT,DELETE /{db}/_pins/{id}",
 		"GET,POST /_credentials", "DELETE /_credentials/{id}", "GET,POST /_keys", "DELETE /_keys/{id}", "GET /_users", "PUT,DELETE /_users/{id}",
 		"GET /_groups", "POST /_groups/_move", "PUT,DELETE /_groups/{id}", "GET /_providers", "PUT,DELETE /_providers/{id}",
 		"GET /_shards", "POST /_shards/move", "POST /_shards/rebalance", "PUT,DELETE /_shards/hubs/{id}", "POST /_shards/drain/{id}",
