@@ -171,9 +171,17 @@ func (h *databaseHandler) ensureFullCommit() error {
 	if err := h.handle.Database().WaitUntilDurable(); err != nil {
 		return err
 	}
-	return h.sendCommitResult(h.formatIncarnationID())
+	result := commitResult{IsOK: true, IncarnationID: h.formatIncarnationID()}
+	if h.scope != nil {
+		result.PeerReplacementID = h.handle.Database().GetPeerReplacementID()
+	}
+	return h.sendJSON(http.StatusCreated, result)
 }
 
-func (e *exchange) sendCommitResult(incarnationID string) error {
-	return e.sendText(http.StatusCreated, `{"ok":true,"instance_start_time":"`+incarnationID+"\"}\n")
+// commitResult is the body of POST /{db}/_ensure_full_commit.
+type commitResult struct {
+	IsOK          bool   `json:"ok"`
+	IncarnationID string `json:"instance_start_time"`
+	// PeerReplacementID is sent only to the hub that has forwarded the request.
+	PeerReplacementID uint64 `json:"peer_replacement_id,omitzero,string"`
 }

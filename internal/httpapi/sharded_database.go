@@ -16,10 +16,10 @@ import (
 )
 
 // joinIncarnationIDs changes when any replica of the region is restored or replaced.
-func joinIncarnationIDs(shards []databaseInfo) string {
+func joinIncarnationIDs[T any](shards []T, getID func(T) string) string {
 	var ids []string
-	for _, info := range shards {
-		ids = append(ids, info.IncarnationID)
+	for _, reply := range shards {
+		ids = append(ids, getID(reply))
 	}
 	return strconv.FormatUint(xxh3.HashString(strings.Join(ids, ",")), 10)
 }
@@ -42,7 +42,8 @@ func sumDatabaseInfo(ctx context.Context, router *shardrouter.Router) (*database
 	if err != nil {
 		return nil, err
 	}
-	sum := &databaseInfo{Name: router.Map.Database, PurgeSequence: "0", IncarnationID: joinIncarnationIDs(shards)}
+	sum := &databaseInfo{Name: router.Map.Database, PurgeSequence: "0"}
+	sum.IncarnationID = joinIncarnationIDs(shards, func(info databaseInfo) string { return info.IncarnationID })
 	sum.Cluster.ShardCount = len(shards)
 	var tokens []string
 	for _, info := range shards {
@@ -73,11 +74,18 @@ func (s *server) summarizeShards(ctx context.Context) (summary console.DatabaseS
 	return summary, err
 }
 
-// loadIncarnationID sets the IncarnationID of the router's scope, once every shard's writes are durable.
-func (h *shardedHandler) loadIncarnationID() error {
+func (h *shardedHandler) commitShards() ([]commitResult, error) {
 	request := &shardrouter.Request{Method: http.MethodPost, Path: "_ensure_full_commit"}
-	shards, err := shardrouter.Gather[databaseInfo](h.ctx, h.router, shardrouter.Broadcast(request))
-	h.router.Scope.IncarnationID = joinIncarnationIDs(shards)
+	return shardrouter.Gather[commitResult](h.ctx, h.router, shardrouter.Broadcast(request))
+}
+
+// loadIncarnationID sets the IncarnationID of the router's scope, once every shard's writes are durable. It also depends on
+// the replicas of the other region: a PouchDB push that returns from there writes a checkpoint that covers what it sent there.
+func (h *shardedHandler) loadIncarnationID() error {
+	shards, err := h.commitShards()
+	h.router.Scope.IncarnationID = joinIncarnationIDs(shards, func(result commitResult) string {
+		return result.IncarnationID + "/" + strconv.FormatUint(result.PeerReplacementID, 10)
+	})
 	return err
 }
 
@@ -85,10 +93,12 @@ func (h *shardedHandler) ensureFullCommit() error {
 	if err := h.requireJSON(); err != nil {
 		return err
 	}
-	if err := h.loadIncarnationID(); err != nil {
+	shards, err := h.commitShards()
+	if err != nil {
 		return err
 	}
-	return h.sendCommitResult(h.router.Scope.IncarnationID)
+	incarnationID := joinIncarnationIDs(shards, func(result commitResult) string { return result.IncarnationID })
+	return h.sendJSON(http.StatusCreated, commitResult{IsOK: true, IncarnationID: incarnationID})
 }
 
 // broadcastRequest serves a route whose answer is {"ok":true}.

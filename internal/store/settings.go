@@ -44,6 +44,8 @@ type settings struct {
 	Epochs       []Epoch  `json:"epochs"`
 	// IncarnationID is assigned by the next epoch if it is 0.
 	IncarnationID uint64 `json:"incarnation_id,omitzero"`
+	// PeerReplicaIDs holds the latest ids of RecordPeerReplica, oldest first.
+	PeerReplicaIDs []uint64 `json:"peer_replica_ids,omitempty"`
 	// LocalDesign defines the query indexes that do not replicate; see index.Design.
 	LocalDesign jsontext.Value `json:"local_design,omitzero"`
 	// EncodedPolicy and policy, its parsed form, are nil until SetPolicy.

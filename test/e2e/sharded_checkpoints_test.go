@@ -3,11 +3,12 @@ package e2e
 import (
 	"net/http"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/portmere/coppice/internal/cluster"
+	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/test/clustertest"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -41,30 +42,63 @@ func TestLossOfAReplicaVoidsPushCheckpointsAndKeepsPullCheckpoints(t *testing.T)
 
 // PouchDB reads its checkpoint when a push starts, and before each write of it. Only a failed write restarts the push,
 // which otherwise claims the revisions that it has sent to the other region.
-func TestPouchDBPushRestartsWhenItReturnsToARegion(t *testing.T) {
+func TestPouchDBPushRestartsAfterALossInTheRegionThatItHasLeft(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 758, "the returning push gets status 201, expected 412")
-	hubs := startShardedHubs(t)
-	readCheckpoint := func(hub *cluster.Node) (checkpoint object) {
-		_ = hub.Client().DoJSON(t.Context(), http.MethodGet, "/orders/_local/push", nil, &checkpoint) // It is nil after a 404.
-		return checkpoint
-	}
-	writeCheckpoint := func(hub *cluster.Node, sessionID string, sequence int) int {
-		body := object{"session_id": sessionID, "history": []any{}, "replicator": "pouchdb", "last_seq": sequence}
-		if revision, found := readCheckpoint(hub)["_rev"]; found {
-			body["_rev"] = revision
-		}
-		status, _ := apiRequest{method: http.MethodPut, path: "/_local/push", body: body}.send(t, hub, "")
-		return status
-	}
-	for index, sessionID := range []string{"first", "second"} {
-		readCheckpoint(hubs[index])
-		if status := writeCheckpoint(hubs[index], sessionID, index+1); status != http.StatusCreated {
-			t.Fatalf("the push to %s gets status %d, expected 201", hubs[index].Name, status)
-		}
-	}
-	if status := writeCheckpoint(hubs[0], "second", 3); status != http.StatusPreconditionFailed {
-		t.Errorf("the returning push gets status %d, expected 412", status)
+	for _, loss := range []string{"empty disk", "backup", "snapshot"} {
+		t.Run(loss, func(t *testing.T) {
+			t.Parallel()
+			hubs := startShardedHubs(t)
+			readCheckpoint := func(hub *cluster.Node) (checkpoint object) {
+				clustertest.WaitUntil(t, func() error {
+					err := hub.Client().DoJSON(t.Context(), http.MethodGet, "/orders/_local/push", nil, &checkpoint)
+					if remote.GetStatusCode(err) == http.StatusNotFound {
+						return nil
+					}
+					return err
+				})
+				return checkpoint
+			}
+			writeCheckpoint := func(hub *cluster.Node, sessionID string, sequence, expectedStatus int) {
+				body := object{"session_id": sessionID, "history": []any{}, "replicator": "pouchdb", "last_seq": sequence}
+				if revision, found := readCheckpoint(hub)["_rev"]; found {
+					body["_rev"] = revision
+				}
+				apiRequest{method: http.MethodPut, path: "/_local/push", body: body}.expect(t, hub, expectedStatus)
+			}
+			waitUntilServing := func() {
+				for _, hub := range hubs {
+					clustertest.WaitUntil(t, func() error { return hub.Client().DoJSON(t.Context(), http.MethodGet, "/orders", nil, nil) })
+				}
+			}
+			for index, sessionID := range []string{"first", "second"} {
+				readCheckpoint(hubs[index])
+				writeCheckpoint(hubs[index], sessionID, index+1, http.StatusCreated)
+			}
+			lost, copyPath := hubs[1], filepath.Join(t.TempDir(), "copy")
+			if loss == "backup" {
+				runOnNode(t, lost, 0, "backup", copyPath)
+			}
+			require.NoError(t, lost.Stop(t.Context()))
+			if loss == "snapshot" {
+				require.NoError(t, os.CopyFS(copyPath, os.DirFS(lost.Config.Data)))
+			}
+			// A restart loses nothing, so the push continues.
+			require.NoError(t, lost.Start(t.Context()))
+			waitUntilServing()
+			writeCheckpoint(hubs[0], "second", 3, http.StatusCreated)
+
+			require.NoError(t, lost.Kill())
+			require.NoError(t, os.RemoveAll(lost.Config.Data))
+			switch loss {
+			case "backup":
+				runOnNode(t, lost, 0, "restore", copyPath)
+			case "snapshot":
+				require.NoError(t, os.CopyFS(lost.Config.Data, os.DirFS(copyPath)))
+			}
+			require.NoError(t, lost.Start(t.Context()))
+			waitUntilServing()
+			writeCheckpoint(hubs[0], "second", 4, http.StatusPreconditionFailed)
+		})
 	}
 }
 
