@@ -171,17 +171,13 @@ func (h *databaseHandler) ensureFullCommit() error {
 	if err := h.handle.Database().WaitUntilDurable(); err != nil {
 		return err
 	}
-	result := commitResult{IsOK: true, IncarnationID: h.formatIncarnationID()}
-	if h.scope != nil {
-		result.PeerReplacementID = h.handle.Database().GetPeerReplacementID()
-	}
-	return h.sendJSON(http.StatusCreated, result)
+	return h.sendJSON(http.StatusCreated, commitResult{true, h.formatIncarnationID(), h.handle.Database().GetPeerIncarnationCount()})
 }
 
 // commitResult is the body of POST /{db}/_ensure_full_commit.
 type commitResult struct {
 	IsOK          bool   `json:"ok"`
 	IncarnationID string `json:"instance_start_time"`
-	// PeerReplacementID is sent only to the hub that has forwarded the request.
-	PeerReplacementID uint64 `json:"peer_replacement_id,omitzero,string"`
+	// PeerIncarnationCount is set only by the replica of a shard.
+	PeerIncarnationCount uint64 `json:"peer_incarnation_count,omitzero"`
 }

@@ -84,7 +84,7 @@ func (h *shardedHandler) commitShards() ([]commitResult, error) {
 func (h *shardedHandler) loadIncarnationID() error {
 	shards, err := h.commitShards()
 	h.router.Scope.IncarnationID = joinIncarnationIDs(shards, func(result commitResult) string {
-		return result.IncarnationID + "/" + strconv.FormatUint(result.PeerReplacementID, 10)
+		return result.IncarnationID + "/" + strconv.FormatUint(max(1, result.PeerIncarnationCount), 10) // The first one follows no loss.
 	})
 	return err
 }

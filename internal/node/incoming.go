@@ -173,9 +173,6 @@ func (s *incomingSession) handleHello(peer *protocol.Hello) error {
 	if err := followOnDemandNodes(database, s.link, peer); err != nil {
 		return err
 	}
-	if trusted {
-		n.recordPeerReplica(database, peer)
-	}
 	s.peer = peer
 	s.isFromPeer.Store(isHub && s.link != nil && len(s.link.settings.Peers) > 0)
 	s.key = incomingKey{database, access.Name, peer.GetCurrentEpochID(), peer.Continuous, peer.Peer}

@@ -96,7 +96,6 @@ func (l *link) recordSession(options *replicate.ClientOptions, group *serverGrou
 		}
 		if l.node.options.Role == RoleHub {
 			defer notify.Send(l.attachments.peerAnswers)
-			l.node.recordPeerReplica(l.database, peer)
 			return followOnDemandNodes(l.database, l, peer)
 		}
 		return nil

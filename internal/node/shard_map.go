@@ -143,6 +143,9 @@ func (n *Node) UpdateShardMap(change func(*shard.Map) (*shard.Map, error)) error
 var errNoShardMap = fmt.Errorf("%w: it has no shard map yet, and awaits another hub", ErrNotReady)
 
 func (f *shardFollower) run() {
+	if f.node.isShardedHub() {
+		f.node.supervisor.Go(f.node.followPeerIncarnations)
+	}
 	lifetime, lastFailure := f.node.supervisor.Lifetime(), ""
 	for notify.Sleep(lifetime, minShardMapInterval) {
 		records, err := f.node.store.Database(authDatabase)

@@ -44,8 +44,9 @@ type settings struct {
 	Epochs       []Epoch  `json:"epochs"`
 	// IncarnationID is assigned by the next epoch if it is 0.
 	IncarnationID uint64 `json:"incarnation_id,omitzero"`
-	// PeerReplicaIDs holds the latest ids of RecordPeerReplica, oldest first.
-	PeerReplicaIDs []uint64 `json:"peer_replica_ids,omitempty"`
+	// PeerIncarnationID is the value of SetPeerIncarnationID, and PeerIncarnationCount the number of its changes.
+	PeerIncarnationID    uint64 `json:"peer_incarnation_id,omitzero"`
+	PeerIncarnationCount uint64 `json:"peer_incarnation_count,omitzero"`
 	// LocalDesign defines the query indexes that do not replicate; see index.Design.
 	LocalDesign jsontext.Value `json:"local_design,omitzero"`
 	// EncodedPolicy and policy, its parsed form, are nil until SetPolicy.
@@ -116,6 +117,22 @@ func (st *settingsStore) CurrentEpoch() Epoch { return st.settings.Load().getCur
 // IncarnationID survives restarts, and changes whenever the database is known to have lost
 // changes: when it is recreated, restored, repaired, marked as needing recovery, or opened after a torn write.
 func (st *settingsStore) IncarnationID() uint64 { return st.settings.Load().IncarnationID }
+
+// SetPeerIncarnationID durably records the IncarnationID of the other region's replica of this shard.
+func (st *settingsStore) SetPeerIncarnationID(id uint64) error {
+	if st.settings.Load().PeerIncarnationID == id {
+		return nil
+	}
+	return st.updateSettings(func(s *settings) error {
+		s.PeerIncarnationID, s.PeerIncarnationCount = id, s.PeerIncarnationCount+1
+		return nil
+	})
+}
+
+// GetPeerIncarnationCount returns how often SetPeerIncarnationID has changed that id, including the first time.
+func (st *settingsStore) GetPeerIncarnationCount() uint64 {
+	return st.settings.Load().PeerIncarnationCount
+}
 
 // RevsLimit returns the number of revision ids kept per leaf.
 func (st *settingsStore) RevsLimit() int { return st.settings.Load().RevsLimit }

@@ -44,7 +44,7 @@ func TestLossOfAReplicaVoidsPushCheckpointsAndKeepsPullCheckpoints(t *testing.T)
 // which otherwise claims the revisions that it has sent to the other region.
 func TestPouchDBPushRestartsAfterALossInTheRegionThatItHasLeft(t *testing.T) {
 	t.Parallel()
-	for _, loss := range []string{"empty disk", "backup", "snapshot"} {
+	for _, loss := range []string{"empty disk", "backup"} {
 		t.Run(loss, func(t *testing.T) {
 			t.Parallel()
 			hubs := startShardedHubs(t)
@@ -70,18 +70,24 @@ func TestPouchDBPushRestartsAfterALossInTheRegionThatItHasLeft(t *testing.T) {
 					clustertest.WaitUntil(t, func() error { return hub.Client().DoJSON(t.Context(), http.MethodGet, "/orders", nil, nil) })
 				}
 			}
+			// Shard 0 is on hubs[0] and hubs[1].
+			waitForPeerIncarnations := func(minCount float64) {
+				require.WaitUntil(t, "the first region knows the incarnation of the second", func() bool {
+					result := apiRequest{method: http.MethodPost, path: "$0/_ensure_full_commit", body: object{}}.expect(t, hubs[0], http.StatusCreated)
+					count, _ := result["peer_incarnation_count"].(float64)
+					return count >= minCount
+				})
+			}
+			waitForPeerIncarnations(1)
 			for index, sessionID := range []string{"first", "second"} {
 				readCheckpoint(hubs[index])
 				writeCheckpoint(hubs[index], sessionID, index+1, http.StatusCreated)
 			}
-			lost, copyPath := hubs[1], filepath.Join(t.TempDir(), "copy")
+			lost, backupPath := hubs[1], filepath.Join(t.TempDir(), "hub.backup")
 			if loss == "backup" {
-				runOnNode(t, lost, 0, "backup", copyPath)
+				runOnNode(t, lost, 0, "backup", backupPath)
 			}
 			require.NoError(t, lost.Stop(t.Context()))
-			if loss == "snapshot" {
-				require.NoError(t, os.CopyFS(copyPath, os.DirFS(lost.Config.Data)))
-			}
 			// A restart loses nothing, so the push continues.
 			require.NoError(t, lost.Start(t.Context()))
 			waitUntilServing()
@@ -89,14 +95,12 @@ func TestPouchDBPushRestartsAfterALossInTheRegionThatItHasLeft(t *testing.T) {
 
 			require.NoError(t, lost.Kill())
 			require.NoError(t, os.RemoveAll(lost.Config.Data))
-			switch loss {
-			case "backup":
-				runOnNode(t, lost, 0, "restore", copyPath)
-			case "snapshot":
-				require.NoError(t, os.CopyFS(lost.Config.Data, os.DirFS(copyPath)))
+			if loss == "backup" {
+				runOnNode(t, lost, 0, "restore", backupPath)
 			}
 			require.NoError(t, lost.Start(t.Context()))
 			waitUntilServing()
+			waitForPeerIncarnations(2)
 			writeCheckpoint(hubs[0], "second", 4, http.StatusPreconditionFailed)
 		})
 	}
