@@ -511,6 +511,25 @@ func (l *link) syncOnce(ctx context.Context, onProgress func(replicate.Progress)
 func (l *link) syncGroups(ctx context.Context, onProgress func(replicate.Progress)) (result replicate.Result, err error) {
 	ctx, cancel := notify.BindContext(ctx, l.lifetime)
 	defer cancel(nil)
+	if !l.isManual() && len(l.groups) == 1 && l.settings.Database != authDatabase {
+		start, isOvertaken := time.Now(), l.newOvertakingCheck(l.groups[0])
+		for first := true; ctx.Err() == nil; first = false {
+			l.mutex.Lock()
+			p, connected := l.getProgressLocked(l.groups[0]), l.groups[0].connected
+			l.mutex.Unlock()
+			if !connected || first && p.CaughtUp || len(p.MissingChannels) > 0 || p.HasDeliveredSince(start) && p.HasRefusals() {
+				break
+			}
+			if p.GetCompleteTime().After(start) {
+				if isOvertaken() {
+					p.CaughtUp = true
+					return replicate.Result{Progress: p, Peer: "x"}, nil
+				}
+				break
+			}
+			notify.Sleep(ctx, 50*time.Millisecond)
+		}
+	}
 	select {
 	case l.syncMutex <- struct{}{}:
 		defer func() { <-l.syncMutex }()

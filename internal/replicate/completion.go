@@ -102,3 +102,11 @@ func (d *Direction) ListFailures() (listed []Deferral, count int) {
 	listed, _ = d.ListRefusals()
 	return listed, d.refusedCount
 }
+
+func (p Progress) HasDeliveredSince(t time.Time) bool {
+	return p.Pull.hasDeliveredSince(t) && p.Push.hasDeliveredSince(t)
+}
+
+func (p Progress) HasRefusals() bool {
+	return p.Pull.refusedCount+p.Push.refusedCount > 0 || p.CaughtUp && p.hasRelayedRefusals
+}
