@@ -66,6 +66,7 @@ func (l *Load) SyncFleet(ctx context.Context) error {
 			}
 			return err
 		})
+		fmt.Printf("%s=%.0f/%d ", admin.node.Name[:1]+admin.node.Name[len(admin.node.Name)-1:], time.Since(startTime).Seconds(), attemptCount)
 		summaries = append(summaries, fmt.Sprintf("%s: %v, %d attempts, last failure: %v",
 			admin.node.Name, time.Since(startTime).Round(time.Millisecond), attemptCount, lastFailure))
 		if err != nil {

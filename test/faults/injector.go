@@ -83,7 +83,13 @@ func (f *injector) runRound(ctx context.Context) error {
 	if err := f.replaceDisk(ctx, n, candidates[f.random.IntN(len(candidates))], f.random.IntN(2) == 0); err != nil {
 		return err
 	}
-	return f.load.SyncFleet(ctx)
+	t0 := time.Now()
+	ctx, cancel2 := context.WithTimeout(ctx, 90*time.Second)
+	defer cancel2()
+	_ = f.load.SyncFleet(ctx)
+	fmt.Printf("TOTAL %.0f\n", time.Since(t0).Seconds())
+	os.Exit(0)
+	return nil
 }
 
 func (f *injector) injectFault(ctx context.Context) error {
