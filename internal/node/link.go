@@ -360,7 +360,6 @@ func (l *link) newClient(group *serverGroup, continuous bool, onProgress func(re
 // newSyncClient returns the client of a one-shot sync. Beside continuous sessions, it lets the gate's pulls end a recovery.
 func (l *link) newSyncClient(ctx context.Context, group *serverGroup, onProgress func(replicate.Progress)) *replicate.Client {
 	client := l.newClient(group, false, onProgress)
-	client.FirstServerIndex = l.findContinuousServer(group, client.Servers)
 	if client.CheckRecovery != nil {
 		client.CheckRecovery = func() error {
 			for changed := l.node.WatchReadiness(); l.gate.verdict.Load().AwaitsOtherUpstreams && ctx.Err() == nil; changed = l.node.WatchReadiness() {
@@ -373,18 +372,6 @@ func (l *link) newSyncClient(ctx context.Context, group *serverGroup, onProgress
 		}
 	}
 	return client
-}
-
-// findContinuousServer returns the index of the server with every channel that the continuous session beside group uses, or else 0.
-// Another server may lack moves that this node has pulled, and would refuse the edits that follow them.
-func (l *link) findContinuousServer(group *serverGroup, servers []replicate.Server) int {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	continuous := group.continuous
-	if continuous == nil || !continuous.connected || len(replicate.FindMissingChannels(l.settings.Channels, continuous.recorder.peer)) > 0 {
-		return 0
-	}
-	return max(0, slices.IndexFunc(servers, func(server replicate.Server) bool { return server.Name == continuous.server }))
 }
 
 // newOvertakingCheck returns replicate.ClientOptions.IsOvertaken for a one-shot sync that starts now, beside the sessions of continuous.

@@ -44,8 +44,6 @@ type Wakeups struct {
 type Client struct {
 	Engine  *Engine
 	Servers []Server
-	// FirstServerIndex is the server that RunOnce tries before the others.
-	FirstServerIndex int
 	// Prepare returns the options of the next session, and also precedes OnFailure for a failed dial. An error is final.
 	Prepare func(server Server) (ClientOptions, error)
 	// MaxBackoff bounds the delay between passes over the servers. OnFailure may change it.
@@ -109,7 +107,7 @@ func (c *Client) beginRun() (end func()) {
 
 // runSession runs a session on the connection of dial, or reports its failure.
 func (c *Client) runSession(ctx context.Context, dial dialResult, options ClientOptions) (result Result, err error) {
-	options.StallTimeout, options.OnHello = c.dialer.computeTimeout(), c.postponePartialServer(dial.serverIndex, options)
+	options.StallTimeout = c.dialer.computeTimeout()
 	if options.Continuous && c.total.Pull.Settled && (c.total.Push.Settled || options.Peer) {
 		c.total = Progress{}
 	}
@@ -127,10 +125,6 @@ func (c *Client) runSession(ctx context.Context, dial dialResult, options Client
 			result, err = c.upgradeAndRun(ctx, dial, options)
 			result.Progress = result.addEarlier(&first)
 		}
-	}
-	if errors.Is(err, errPostponed) {
-		c.untried, c.postponed, c.repeatCount = append(c.untried, dial.serverIndex), append(c.postponed, dial.serverIndex), 0
-		return Result{}, err
 	}
 	c.total = result.addEarlier(&c.total)
 	result.Progress = c.total

@@ -38,15 +38,12 @@ func (c *Client) RunOnce(ctx context.Context) (Result, error) {
 		// unrecovered is a result that only CheckRecovery has refused.
 		var partial, unrecovered *Result
 		progressed, retryable := false, false
-		for dial := range c.iterateRound(ctx, c.listServersFrom(c.FirstServerIndex)) {
+		for dial := range c.iterateRound(ctx, c.listServersFrom(0)) {
 			options, err := c.prepareSession(dial)
 			if err != nil {
 				return total, err
 			}
 			result, err := c.runOneShotSession(ctx, dial, options)
-			if errors.Is(err, errPostponed) {
-				continue
-			}
 			total = extendDuration(result, startTime)
 			switch {
 			case ctx.Err() != nil:

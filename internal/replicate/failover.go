@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/backoff"
-	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/remote"
 )
 
@@ -34,10 +33,6 @@ type failoverState struct {
 	hasOnlyLocalFailures bool
 	// hasAvoidedSlowServer tells that the round has tried to leave a slow server during a catch-up.
 	hasAvoidedSlowServer bool
-	// hasMetHolder tells that a server with every requested channel has left work for another one in this round.
-	hasMetHolder bool
-	// postponed lists the servers that postponePartialServer has moved to the end of the round.
-	postponed []int
 
 	// lostServer has ended a session that had caught up. If it fails again, failoverDelay precedes the others.
 	lostServer    int
@@ -79,7 +74,6 @@ func (c *Client) selectFirstServer() int {
 func (c *Client) iterateRound(ctx context.Context, servers []int) iter.Seq[dialResult] {
 	return func(yield func(dialResult) bool) {
 		c.untried, c.repeatCount, c.hasOnlyLocalFailures, c.hasAvoidedSlowServer = servers, 0, true, false
-		c.hasMetHolder, c.postponed = false, nil
 		for previousIndex := -1; len(c.untried) > 0 && ctx.Err() == nil; {
 			failoverDelay := c.failoverDelay
 			for dial := range c.iterateDials(ctx) {
@@ -117,29 +111,9 @@ func (c *Client) iterateDials(ctx context.Context) iter.Seq[dialResult] {
 	return c.dialer.iterateResults(ctx, candidates, firstDial, c.Wakeups)
 }
 
-var errPostponed = errors.New("the server lacks a channel, so the others are tried first")
-
-// postponePartialServer returns onHello with a check that yields errPostponed for a server that lacks a channel, if a holder of
-// every channel has already taken what it could. Such a server would make a pending record of each document that this node has edited.
-func (c *Client) postponePartialServer(serverIndex int, options ClientOptions) func(*protocol.Hello) error {
-	isPostponed := func(index int) bool { return slices.Contains(c.postponed, index) }
-	if !c.hasMetHolder || isPostponed(serverIndex) || !slices.ContainsFunc(c.untried, func(index int) bool { return !isPostponed(index) }) {
-		return options.OnHello
-	}
-	return func(peer *protocol.Hello) error {
-		if len(FindMissingChannels(options.PullChannels, peer)) > 0 {
-			return errPostponed
-		} else if options.OnHello == nil {
-			return nil
-		}
-		return options.OnHello(peer)
-	}
-}
-
 // recordOutcome follows each session and each failed dial.
 func (c *Client) recordOutcome(dial dialResult, result Result, err error) {
 	c.hasOnlyLocalFailures = c.hasOnlyLocalFailures && remote.IsLocalFailure(dial.err)
-	c.hasMetHolder = c.hasMetHolder || result.needsOtherServer() && len(result.MissingChannels) == 0
 	if result.hasSettled || hasProgressed(result, err) {
 		c.dialer.timeoutCount = 0
 	} else if errors.Is(err, ErrStalled) && !result.wasStandby && !errors.Is(err, errRedirected) {

@@ -101,7 +101,7 @@ func (m *resumeFlag) watchSession(s *session, serverIndex int) (finish func(err 
 			m.setValue(serverIndex, false, false)
 		case errors.Is(err, errWrongHint):
 			m.setValue(serverIndex, s.isResumed, s.isResumed) // The connection has carried a whole feed.
-		case errors.Is(err, errRedirected), errors.Is(err, errPostponed):
+		case errors.Is(err, errRedirected):
 			m.setValue(serverIndex, s.isResumed, s.isResumed) // The connection has not broken.
 		case errors.Is(err, errServerSilent):
 			m.setValue(serverIndex, true, s.isResumed) // Nothing suggests that the link to another server will break.

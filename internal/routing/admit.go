@@ -226,9 +226,6 @@ func newCreation(request Assignment, author string, isReadByAuthor bool) Assignm
 
 func (a *admitter) checkEdit() Reason {
 	if !a.sender.MayEdit(a.merged) {
-		if !a.server.IsHub && a.push.State.IsAhead(a.merged) {
-			return ReasonUnverifiedAssignment // The sender may hold the document by a move that this depot has yet to pull.
-		}
 		return ReasonEditForbidden
 	}
 	if a.isSecondCreationRequest() {
