@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"runtime/debug"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -47,6 +48,9 @@ The node writes its URL to DATA/server-url, and is ready when GET /_up returns 2
 					cancel()
 				}()
 			}
+			// Every garbage collection would mark the flags of the other commands, which are a third of a tablet's pointers.
+			root := command.Root()
+			root.RemoveCommand(slices.DeleteFunc(slices.Clone(root.Commands()), func(other *cobra.Command) bool { return other == command })...)
 			if settings.Role == "tablet" {
 				tuneRuntimeForTablet()
 			}
