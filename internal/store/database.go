@@ -71,6 +71,8 @@ type Database struct {
 	unmergedChannels unmergedChannels
 	// localWriteCount belongs to commitLocalChange.
 	localWriteCount atomic.Uint64
+	// hadNoLocalDocument is set once a scan of NeedsWholeIDs has found none.
+	hadNoLocalDocument atomic.Bool
 }
 
 func (s *Store) loadDatabase(e *engine, name string, space layout.Keyspace) (*Database, error) {

@@ -8,8 +8,12 @@ import (
 // NeedsWholeIDs reports whether the paths of this database may reach a stock peer, here or at another server.
 // Every replicator stores its checkpoint in a local document.
 func (d *Database) NeedsWholeIDs() bool {
-	if d.settings.Load().PeerNeedsWholeIDs {
+	if d.settings.Load().PeerNeedsWholeIDs || d.localWriteCount.Load() != 0 {
 		return true
+	}
+	// Only commitLocalChange adds a local document, and it first sets localWriteCount.
+	if d.hadNoLocalDocument.Load() {
+		return false
 	}
 	hasLocalDocument := false
 	err := d.read(func(r *reader) error {
@@ -18,7 +22,11 @@ func (d *Database) NeedsWholeIDs() bool {
 			return kv.ErrStopIteration
 		})
 	})
-	return hasLocalDocument || err != nil
+	if hasLocalDocument || err != nil {
+		return true
+	}
+	d.hadNoLocalDocument.Store(true)
+	return false
 }
 
 // NotePeerNeedsWholeIDs durably records that NeedsWholeIDs is true on another server, to which a tablet may carry what it has from this one.
