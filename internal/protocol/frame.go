@@ -11,6 +11,8 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
+
+	"github.com/portmere/coppice/internal/lzp"
 )
 
 // MaxMessageBytes limits Documents and Chunk, both as sent and after decompression.
@@ -56,7 +58,9 @@ func computeChecksum(data []byte) uint32 {
 // Framer converts between messages and frames. Every frame is compressed independently, so a
 // session holds no compression state. The zero value is ready and safe for concurrent use.
 type Framer struct {
-	encoders, denseEncoders, decoders, denseDecoders, buffers sync.Pool
+	encoders, decoders, buffers sync.Pool
+	denseEncoders               weakPool[lzp.Encoder]
+	denseDecoders               weakPool[lzp.Decoder]
 }
 
 // Buffer is a pooled byte slice.

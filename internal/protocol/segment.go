@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/portmere/coppice/internal/lzp"
 )
@@ -69,8 +68,8 @@ func (f *Framer) AppendSegments(dst []byte, parts []Message, level Level) (_ []b
 
 // appendDenseSegments encodes parts twice, because the compressor must see all of them before it writes the first.
 func (f *Framer) appendDenseSegments(dst []byte, parts []Message) (_ []byte, ends []int, err error) {
-	encoder, plain, verbatim := getPooled[lzp.Encoder](&f.denseEncoders), f.GetBuffer(), f.GetBuffer()
-	defer f.denseEncoders.Put(encoder)
+	encoder, plain, verbatim := f.denseEncoders.takeValue(), f.GetBuffer(), f.GetBuffer()
+	defer f.denseEncoders.returnValue(encoder)
 	encoder.Reset()
 	for _, part := range parts {
 		c := codec{data: plain.Data[:0], verbatim: verbatim.Data[:0]}
@@ -89,13 +88,6 @@ func findTextStart(plain []byte, part Message) int {
 		return len(plain) - len(changes.Block.Text)
 	}
 	return len(plain)
-}
-
-func getPooled[T any](pool *sync.Pool) *T {
-	if value, isPooled := pool.Get().(*T); isPooled {
-		return value
-	}
-	return new(T)
 }
 
 // appendSegments gives the last of parts the type that follows kind.
@@ -192,7 +184,7 @@ func (d *SegmentDecoder) decompressPending(f *Framer) (plain []byte, err error) 
 
 func (d *SegmentDecoder) decompressDense(f *Framer) (plain []byte, err error) {
 	if d.dense == nil {
-		d.dense = getPooled[lzp.Decoder](&f.denseDecoders)
+		d.dense = f.denseDecoders.takeValue()
 		d.dense.Reset()
 	}
 	parts := make([][]byte, len(d.pending))
@@ -203,7 +195,7 @@ func (d *SegmentDecoder) decompressDense(f *Framer) (plain []byte, err error) {
 	}
 	plain = slices.Concat(parts...)
 	if d.pending[len(d.pending)-1].IsLast {
-		f.denseDecoders.Put(d.dense)
+		f.denseDecoders.returnValue(d.dense)
 	}
 	return plain, nil
 }
