@@ -57,12 +57,14 @@ func (t Tuning) BuildPebbleOptions(logger *slog.Logger) *pebble.Options {
 // tuneForLargeStore keeps compactions small and independent, so that several run at once and level 0
 // stays shallow: a point read visits each of its sublevels. See journal/compaction-at-scale.md.
 func (t Tuning) tuneForLargeStore(options *pebble.Options) {
+	// With Pebble's header of 368 bytes, a block fits the largest size class of Go's allocator. See journal/cold-edits.md.
+	const blockBytes = 32<<10 - 512
 	// A block that shrinks little is stored as it is, and needs no decoding.
 	compression := *sstable.FastestCompression
 	compression.MinReductionPercent = 25
 	for index := range options.Levels {
 		level := &options.Levels[index]
-		level.BlockSize, level.IndexBlockSize = 16<<10, 256<<10
+		level.BlockSize, level.IndexBlockSize = blockBytes, 256<<10
 		level.Compression = func() *sstable.CompressionProfile { return &compression }
 		options.TargetFileSizes[index] = t.TableBytes << (index / 3)
 	}
@@ -72,8 +74,7 @@ func (t Tuning) tuneForLargeStore(options *pebble.Options) {
 	if hasFastZstd {
 		dense.DataBlocks, dense.AdaptiveReductionCutoffPercent = sstable.BalancedCompression.DataBlocks, 15
 	}
-	last := &options.Levels[len(options.Levels)-1]
-	last.BlockSize, last.Compression = 32<<10, func() *sstable.CompressionProfile { return &dense }
+	options.Levels[len(options.Levels)-1].Compression = func() *sstable.CompressionProfile { return &dense }
 	// Each flush spans all keys, so every second one rewrites the whole base level.
 	options.LBaseMaxBytes = 2 * int64(t.MemtableBytes)
 	options.FlushSplitBytes = t.TableBytes / 2
