@@ -87,6 +87,7 @@ type tuning struct {
 func (o Options) getTuning() tuning {
 	t := tuning{reserveDiskBytes: 512 << 20, maxBatchBytes: 1 << 20, Tuning: kv.Tuning{
 		CacheBytes: 1 << 30, MemtableBytes: 128 << 20, TableBytes: 16 << 20, MaxOpenFiles: 4000, MaxCompactions: max(1, runtime.GOMAXPROCS(0)*3/4),
+		HasDeepLevelZero: true,
 	}}
 	switch o.Profile {
 	case ProfileServer:

@@ -26,8 +26,9 @@ func (e *Engine) IsLevelZeroDue() bool {
 // isLevelZeroNegligible tells that compactions can wait for the next flush or request. Each Open flushes the few
 // keys of the log, which span the base level, so that every second restart of an idle hub would rewrite that level.
 func (e *Engine) isLevelZeroNegligible() bool {
+	const extraSublevelCount = 4
 	level, tuning := e.Metrics().Levels[0], e.options.Tuning
-	return !tuning.IsSmall && e.IsLevelZeroDue() && level.TablesSize < minReclaimBytes && int(level.Sublevels) < 2*tuning.getL0CompactionThreshold()
+	return !tuning.IsSmall && e.IsLevelZeroDue() && level.TablesSize < minReclaimBytes && int(level.Sublevels) < tuning.getL0CompactionThreshold()+extraSublevelCount
 }
 
 // ListTables returns the tables of each level.

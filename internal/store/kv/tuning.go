@@ -16,11 +16,15 @@ type Tuning struct {
 	MaxOpenFiles, MaxCompactions int
 	// IsSmall selects the settings for a few megabytes of data.
 	IsSmall bool
+	// HasDeepLevelZero collects 12 flushes for each compaction instead of 2. See journal/cold-edits.md.
+	HasDeepLevelZero bool
 }
 
 func (t Tuning) getL0CompactionThreshold() int {
 	if t.IsSmall {
 		return 12
+	} else if t.HasDeepLevelZero {
+		return 24
 	}
 	return 4
 }
@@ -55,7 +59,7 @@ func (t Tuning) BuildPebbleOptions(logger *slog.Logger) *pebble.Options {
 }
 
 // tuneForLargeStore keeps compactions small and independent, so that several run at once and level 0
-// stays shallow: a point read visits each of its sublevels. See journal/compaction-at-scale.md.
+// stays near its threshold: a point read visits each of its sublevels. See journal/compaction-at-scale.md.
 func (t Tuning) tuneForLargeStore(options *pebble.Options) {
 	// With Pebble's header of 368 bytes, a block fits the largest size class of Go's allocator. See journal/cold-edits.md.
 	const blockBytes = 32<<10 - 512
@@ -79,6 +83,9 @@ func (t Tuning) tuneForLargeStore(options *pebble.Options) {
 	options.LBaseMaxBytes = 2 * int64(t.MemtableBytes)
 	options.FlushSplitBytes = t.TableBytes / 2
 	options.Experimental.LevelMultiplier = 6
+	if t.HasDeepLevelZero {
+		options.LBaseMaxBytes, options.Experimental.LevelMultiplier = 6*int64(t.MemtableBytes), 8
+	}
 	options.Experimental.CompactionDebtConcurrency = 4 * t.MemtableBytes
 }
 
