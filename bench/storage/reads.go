@@ -18,6 +18,9 @@ import (
 // transfersPerCall is the number of documents in one sync frame.
 const transfersPerCall = 128
 
+// unknownCount makes readChanges expect a record for each entry of the feed.
+const unknownCount = -1
+
 // readChanges reads what the sync layer reads to send the changes of a crew after a sequence.
 func (b *benchmark) readChanges(crew int, after uint64, expectedCount int, visit func(id string, data []byte)) error {
 	scope := []string{workload.FormatCrewChannel(crew)}
@@ -25,6 +28,9 @@ func (b *benchmark) readChanges(crew int, after uint64, expectedCount int, visit
 	requests := make([]store.TransferRequest, len(page.Entries))
 	for index, entry := range page.Entries {
 		requests[index] = store.TransferRequest{ID: entry.ID, LocalityKey: entry.LocalityKey, Sequence: entry.Sequence}
+	}
+	if expectedCount == unknownCount {
+		expectedCount = len(requests)
 	}
 	count := 0
 	for start := 0; start < len(requests) && err == nil; start += transfersPerCall {
@@ -99,23 +105,28 @@ func mergeDurably(target *store.Handle, documents []store.Incoming) error {
 		return err
 	}
 	for start := 0; start < len(documents); start += transfersPerCall {
-		results, err := target.Merge(store.MergeBatch{FromUpstream: true, Documents: documents[start:min(len(documents), start+transfersPerCall)]})
-		if err != nil {
+		if err := mergeChanges(target, store.MergeBatch{FromUpstream: true, Documents: documents[start:min(len(documents), start+transfersPerCall)]}); err != nil {
 			return err
-		}
-		for _, result := range results {
-			if !result.Changed {
-				return errors.Join(errors.New("a merge changed nothing"), result.Err)
-			}
 		}
 	}
 	return target.Database().WaitUntilDurable()
 }
 
+// mergeChanges fails unless each document of batch changes the target.
+func mergeChanges(target *store.Handle, batch store.MergeBatch) error {
+	results, err := target.Merge(batch)
+	for _, result := range results {
+		if !result.Changed {
+			return errors.Join(errors.New("a merge changed nothing"), result.Err)
+		}
+	}
+	return err
+}
+
 // useTemporaryStore runs use on an empty store beside the data directory.
 func useTemporaryStore(dataDirectory string, profile store.Profile, use func(*store.Store, *store.Handle) error) error {
 	directory := dataDirectory + "-target"
-	s, target, err := openStore(directory, profile)
+	s, target, err := openStore(store.Options{Directory: directory, Profile: profile})
 	if err != nil {
 		return err
 	}

@@ -25,6 +25,7 @@ import (
 type benchmark struct {
 	directory     string
 	documentCount int
+	budgetDivisor int
 	store         *store.Store
 	handle        *store.Handle
 }
@@ -36,7 +37,8 @@ func declareFlags(flags *flag.FlagSet) harness.RunFunc {
 	var b benchmark
 	flags.StringVar(&b.directory, "directory", "", "data directory, kept between runs (required)")
 	flags.IntVar(&b.documentCount, "documents", 300_000, "number of documents, a multiple of 3000")
-	phases := flags.String("phases", "load|edit|catchup|compact|get|replicate|tablet|put|reassign", `regular expression that selects phases; "steady" takes minutes`)
+	flags.IntVar(&b.budgetDivisor, "budget-divisor", 1, "divide the caches, memtables and tables by this, so that the store behaves like one with as many times the documents")
+	phases := flags.String("phases", "load|edit|catchup|compact|get|replicate|tablet|put|reassign", `regular expression that selects phases; "steady" takes minutes, and "replay" needs "record" and no "edit"`)
 	profilePath := flags.String("profile", "", "write a CPU profile to this file")
 	return func(ctx context.Context) error { return b.runPhases(ctx, *phases, *profilePath) }
 }
@@ -65,6 +67,7 @@ func (b *benchmark) runPhases(ctx context.Context, phases, profilePath string) e
 	}{
 		{"load", b.measureLoad}, {"edit", b.measureEdits}, {"catchup-before", b.measureCatchUp},
 		{"compact", b.measureCompaction}, {"catchup-after", b.measureCatchUp}, {"get", b.measurePointReads},
+		{"record", b.recordPushes}, {"replay", b.measurePushes},
 		{"replicate", b.measureBulkMerge}, {"tablet", b.measureTabletMerge}, {"put", b.measureSingleWrites},
 		{"reassign", b.measureReassignment}, {"steady", b.measureSteadyEditing},
 	} {
@@ -72,7 +75,7 @@ func (b *benchmark) runPhases(ctx context.Context, phases, profilePath string) e
 			continue
 		}
 		// Every phase starts with empty caches, except for the operating system's.
-		if b.store, b.handle, err = openStore(b.directory, store.ProfileServer); err != nil {
+		if b.store, b.handle, err = openStore(store.Options{Directory: b.directory, BudgetDivisor: b.budgetDivisor}); err != nil {
 			return err
 		}
 		fmt.Printf("%-15s", phase.name)
@@ -87,8 +90,8 @@ func (b *benchmark) runPhases(ctx context.Context, phases, profilePath string) e
 	return nil
 }
 
-func openStore(directory string, profile store.Profile) (*store.Store, *store.Handle, error) {
-	s, err := store.Open(store.Options{Directory: directory, Profile: profile})
+func openStore(options store.Options) (*store.Store, *store.Handle, error) {
+	s, err := store.Open(options)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -49,7 +49,7 @@ func (b *benchmark) write(edits ...store.Edit) error {
 }
 
 func (b *benchmark) measureLoad() error {
-	defer b.printWriteAmplification(b.documentCount)
+	defer b.printWriteAmplification(b.documentCount, b.store.Statistics())
 	return measureRate("create", 16, b.documentCount/batchSize, batchSize, func(batch int) error {
 		edits := make([]store.Edit, batchSize)
 		for offset := range edits {
@@ -60,7 +60,7 @@ func (b *benchmark) measureLoad() error {
 }
 
 // printWriteAmplification waits for the compactions that a phase has caused, so that deferred work counts.
-func (b *benchmark) printWriteAmplification(documentCount int) {
+func (b *benchmark) printWriteAmplification(documentCount int, before store.Statistics) {
 	const pollInterval = 200 * time.Millisecond
 	start, startCPU := time.Now(), getCPUTime()
 	for isBusy := true; isBusy; {
@@ -69,9 +69,9 @@ func (b *benchmark) printWriteAmplification(documentCount int) {
 		isBusy = getCPUTime()-previousCPU > pollInterval/10
 	}
 	statistics := b.store.Statistics()
-	fmt.Printf(" idle after %.1f s and %.1f CPU-µs more, %d B compacted per document, %d stalls",
+	fmt.Printf(" idle after %.1f s and %.1f CPU-µs more, %d B compacted per document, %d stalls, %d MB on disk",
 		time.Since(start).Seconds(), (getCPUTime()-startCPU).Seconds()*1e6/float64(documentCount),
-		statistics.CompactedBytes/uint64(documentCount), statistics.WriteStallCount)
+		(statistics.CompactedBytes-before.CompactedBytes)/uint64(documentCount), statistics.WriteStallCount-before.WriteStallCount, statistics.EngineBytes/1e6)
 }
 
 // updateDocuments reads and extends the documents, and moves each one crewShift crews on.
@@ -93,7 +93,7 @@ func (b *benchmark) updateDocuments(indexes []int, crewShift int) error {
 }
 
 func (b *benchmark) measureUpdates(count, crewShift int) error {
-	defer b.printWriteAmplification(count)
+	defer b.printWriteAmplification(count, b.store.Statistics())
 	return measureRate("read and update", 16, count/batchSize, batchSize, func(batch int) error {
 		indexes := make([]int, batchSize)
 		for offset := range indexes {

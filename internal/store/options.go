@@ -42,6 +42,8 @@ type Options struct {
 	Logger *slog.Logger
 	// CacheBytes is the block cache size. Zero selects the profile's default.
 	CacheBytes int64
+	// BudgetDivisor, unless 0, divides the sizes of the caches, memtables and tables. It gives a benchmark the levels of a larger store.
+	BudgetDivisor int
 	// FingerprintBytes is a tablet's per-database budget for fingerprints of pruned revision ids.
 	// Zero selects the default, and a negative value keeps only those of unacknowledged edits. Servers ignore it.
 	FingerprintBytes int64
@@ -101,6 +103,8 @@ func (o Options) getTuning() tuning {
 		}}
 	}
 	t.CacheBytes = cmp.Or(o.CacheBytes, t.CacheBytes)
+	divisor := int64(max(1, o.BudgetDivisor))
+	t.CacheBytes, t.MemtableBytes, t.TableBytes = t.CacheBytes/divisor, t.MemtableBytes/uint64(divisor), t.TableBytes/divisor
 	if !t.IsSmall {
 		t.documentCacheBytes = t.CacheBytes / 4
 	}

@@ -78,7 +78,7 @@ func (t Tuning) tuneForLargeStore(options *pebble.Options) {
 	options.LBaseMaxBytes = 2 * int64(t.MemtableBytes)
 	options.FlushSplitBytes = t.TableBytes / 2
 	options.Experimental.LevelMultiplier = 6
-	options.Experimental.CompactionDebtConcurrency = 512 << 20
+	options.Experimental.CompactionDebtConcurrency = 4 * t.MemtableBytes
 }
 
 // tuneForSmallStore suits a few megabytes of records: a catch-up reads a block
