@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/gob"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -31,7 +30,7 @@ const (
 type recordedPush struct {
 	Crew    int
 	Block   delta.Block
-	Digests []revtree.Digest
+	Digests [editsPerPush]revtree.Digest
 }
 
 func (b *benchmark) getPushesPath() string { return b.directory + "-pushes" }
@@ -76,21 +75,26 @@ func (b *benchmark) recordPushes() error {
 func (b *benchmark) encodePush(push *recordedPush, random *rand.Rand) error {
 	zipf, base := rand.NewZipf(random, 1.1, 300, crewSize-1), b.handle.Database().DurableSequence()
 	var indexes []int
+	var ids []string
 	var requests []store.DeltaRequest
 	for len(indexes) < editsPerPush {
 		// The factor is coprime with crewSize, and separates the busy documents in the load order.
 		if index := int(zipf.Uint64())*1301%crewSize*b.getCrewCount() + push.Crew; !slices.Contains(indexes, index) {
-			indexes, requests = append(indexes, index), append(requests, store.DeltaRequest{ID: workload.FormatDocumentID(seed, uint64(index))})
+			id := workload.FormatDocumentID(seed, uint64(index))
+			indexes, ids, requests = append(indexes, index), append(ids, id), append(requests, store.DeltaRequest{ID: id})
 		}
 	}
 	if err := b.updateDocuments(indexes, 0); err != nil {
 		return err
 	}
+	if err := b.handle.ViewMany(ids, func(index int, d *store.Document) error {
+		push.Digests[index] = d.State.Digest()
+		return nil
+	}); err != nil {
+		return err
+	}
 	var encoder delta.Encoder
-	err := b.handle.ReadDeltas(&encoder, requests, store.DeltaOptions{Base: base}, func(_ int, transfer store.Transfer, _ bool) bool {
-		push.Digests = append(push.Digests, transfer.Digest)
-		return true
-	})
+	err := b.handle.ReadDeltas(&encoder, requests, store.DeltaOptions{Base: base}, func(int, store.Transfer, bool) bool { return true })
 	push.Block = encoder.Finish()
 	return err
 }
@@ -136,8 +140,14 @@ func (b *benchmark) mergePush(push *recordedPush) error {
 	if err != nil {
 		return err
 	}
-	if !slices.EqualFunc(documents, push.Digests, func(document store.Incoming, digest revtree.Digest) bool { return document.Digest == digest }) {
-		return errors.New("a push expanded to other digests than were recorded")
+	for index, document := range documents {
+		if document.Transfer != nil && document.Digest != push.Digests[index] {
+			return fmt.Errorf("document %s has the digest %d, expected %d", document.ID, document.Digest, push.Digests[index])
+		}
+	}
+	// A delta fails now and then, by design. A session would request the whole document.
+	if documents = slices.DeleteFunc(documents, func(d store.Incoming) bool { return d.Transfer == nil }); len(documents) < editsPerPush*9/10 {
+		return fmt.Errorf("%d of %d deltas applied", len(documents), editsPerPush)
 	}
 	return cmp.Or(mergeChanges(b.handle, store.MergeBatch{FromHub: true, Documents: documents}), b.handle.Database().WaitUntilDurable())
 }

@@ -102,7 +102,12 @@ func (r *reader) scan(bounds kv.Range, visit func(key, value []byte) error) erro
 // readHeader returns the header of id, which is zero if id is absent.
 func (r *reader) readHeader(id string) (layout.Header, error) {
 	r.key = r.database.space.AppendKey(r.key[:0], layout.KindPointer, id)
-	value, err := r.readValue(r.key)
+	read := r.readValue
+	if useGet {
+		_ = r.openSnapshot()
+		read = r.database.engine.GetValue
+	}
+	value, err := read(r.key)
 	if err != nil || value == nil {
 		return layout.Header{}, err
 	}
@@ -219,3 +224,5 @@ func (d *Database) noteReadError(id string, err error) error {
 	}
 	return err
 }
+
+var useGet = kv.Knob("get", 0) == 1

@@ -85,6 +85,9 @@ func Open(settings Options) (*Engine, error) {
 	defer e.blocks.Unref() // an open Pebble instance holds its own reference
 	options.FS, options.Cache = e.fs, e.blocks
 	options.ReadOnly = e.ReadOnlyCause != nil
+	if Knob("sep", 0) > 0 {
+		options.FormatMajorVersion = pebble.FormatValueSeparation
+	}
 	// checkTableSizes replaces Pebble's check, whose error does not tell damage from an I/O failure.
 	options.DisableConsistencyCheck = true
 	if settings.DefersCompactions {
@@ -173,6 +176,7 @@ func (e *Engine) Close(cause error) error {
 	<-e.drained.Done()
 	syncError := e.WaitForAll()
 	e.stopSyncLoop()
+	e.dump()
 	return errors.Join(syncError, e.closePebble())
 }
 

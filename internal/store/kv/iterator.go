@@ -64,7 +64,7 @@ func (e *Engine) NewPointIterator() (*Iterator, error) {
 
 // Clone is NewIterator on the same state as i.
 func (i *Iterator) Clone() (*Iterator, error) {
-	return wrapIterator(i.unwrap().Clone(pebble.CloneOptions{IterOptions: new(pebble.IterOptions)}))
+	return wrapIterator(i.unwrap().Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{UseL6Filters: l6f}}))
 }
 
 // Close accepts nil. It has no result, which would only repeat the error of the last seek.

@@ -50,6 +50,7 @@ func (t Tuning) BuildPebbleOptions(logger *slog.Logger) *pebble.Options {
 		tuneForSmallStore(options)
 	} else {
 		t.tuneForLargeStore(options)
+		t.experiment(options)
 	}
 	return options
 }
