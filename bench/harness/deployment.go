@@ -140,7 +140,8 @@ func (d *Deployment) WritePartitionEdits(ctx context.Context, hub int) error {
 // WaitUntilServersConverge returns when all servers of each crew list the same leaves.
 func (d *Deployment) WaitUntilServersConverge(ctx context.Context) error {
 	return RunParallel(ctx, d.Crews, func(ctx context.Context, crew int) error {
-		servers := d.ListReplicas(crew)
+		// A sharded fleet is loaded at a hub, so that is compared first. Two gateways can agree while both lag.
+		servers := slices.Insert(d.listServers(crew), 1, d.listRegionHubs(crew)...)
 		for index := 1; index < len(servers); index++ {
 			hasWaited, err := waitForDifference(ctx, crew, servers[0], servers[index])
 			if err != nil {
