@@ -85,3 +85,13 @@ b3e5d5a3 only adds a test.
 | Change | Verdict |
 |---|---|
 | The routing model's secrecy check takes the replaced moves from the last assignment that is no correction | Stricter than its parent. If the current assignment is no correction, the set is the same. Otherwise the body was exempt, and is now checked. Tried: 200 histories of each workload pass. Unlike before 20ce0a82, the crew of a corrected move may still get the body, even if no hub overrules the correction. That is wider than bug 1091 |
+
+## Commits ec4e718a, 5fbf406e and 0673292d
+
+These verdicts are from reading the changes.
+
+| Change | Verdict |
+|---|---|
+| The import test expects its refusal of a user who reads two channels, instead of one who reads and writes `*` | Right: the fix of bug 794 lets full access keep a hub's move, so the old expectation was outdated. Every old assertion remains for the narrower user, and the test now also compares the routing of all four documents after an import with full access. No case has a user who reads `*` and writes less |
+| The batching test restarts its tablet with only the first gateway as upstream | As strict: the limits and assertions are unchanged, and the storm now always reaches the gateway that the test names. That tablet can no longer fail over, which the test never asserted |
+| The test of three hubs issues every token before it resumes any link | As strict: the assertions are unchanged. It no longer covers an issue that races with a resumed link's credential records, which could fail with a conflict |
