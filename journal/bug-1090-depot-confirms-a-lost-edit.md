@@ -10,17 +10,45 @@
 
 No node has the edit then, and the tablet is caught up. If the tablet syncs with the hub in step 3, the hub regains the edit.
 
-**Cause.** The depot's eviction marker outlives the hub's state that it describes, and two rules trust it.
+**Cause.** The depot's eviction marker outlived the hub's state that it described, and two rules trusted it.
 
-- `isTransferCovered` acknowledges a push that the marker covers, and forwards nothing, even if only one hub has confirmed the marker.
-- `encodeRemoval` reports a second copy once a backup covers the marker's sequence. A marker is never uploaded, so that proves nothing after a restore.
+- `isTransferCovered` acknowledged a push that the marker covered, and forwarded nothing, even if only one hub had confirmed the marker.
+- `encodeRemoval` reported a second copy once a backup covered the marker's sequence. A marker is never uploaded, so that proves nothing after a restore.
 
-**Open.** Each option changes when nodes drop, and none was verified.
+**Fix.** A confirmation by the only hub holds only in the epoch that gave it. A hub with an old or empty disk always has a new epoch.
+
+- Each replica report to a depot carries that epoch, also through other depots. The depot stores it with each eviction marker and retained document that has a single copy.
+- In another epoch the confirmation is *unverified*. It covers no push, and no backup completes it. A depot that is a client receives it as unconfirmed, or it would store it under the new epoch.
+- A request by id for such a document makes the depot ask its upstream. The answer replaces the evicted version, so the marker no longer claims what the hub has lost.
+- A node uploads a hidden document again if the answer to its probe is unverified, or if a removal no longer covers what it retains. That reaches an edit which the marker had acknowledged before the loss.
+
+**Options that lost.** They were judged by reading the code, and none was built.
 
 | Option | Problem |
 |---|---|
 | Only a marker with `FlagReplicated` covers a push | With one hub, each stale state that a tablet offers becomes a pending record, with its photos. A tablet that returns after the next backup can still drop first |
 | The tablet drops only once this depot has acknowledged its push | It needs the first option, and the store knows only whether any upstream has acknowledged |
-| The depot reports a second copy only after the hub has named one for this id, and forgets a marker whose state the hub lacks | This removes the cause. It needs a request for each such marker, and a tablet must repeat its upload when the depot has forgotten one |
+| The depot asks the hub about every marker before it reports a second copy | A request for each marker, and further syncs before each drop, also if the hub never restarts |
+| The depot distrusts its markers when it detects a rollback | `detectHubRollback` needs a shared epoch, which an empty hub lacks. A depot behind another depot sees no Hello of the hub |
+| One sequence, below which markers are distrusted | `RepeatRemovals` gives a marker a new sequence |
 
-**Test.** `TestDepotForwardsARetainedEditThatTheOnlyHubHasLost` is expected to fail.
+**Cost.** With two hubs the epoch is 0, and is neither sent nor stored. With one, it adds up to 10 bytes to each such report and marker.
+Every start of the hub counts, also with an intact disk. After it, a retained edit whose marker is older may be uploaded once more, and a manual tablet needs a further sync to drop it.
+A stale state that a tablet offers for such a marker becomes a pending record. None of this was timed.
+
+**Tests.** `TestDepotForwardsARetainedEditThatTheOnlyHubHasLost`, `TestRetainedEditIsDroppedOnlyAfterABackupThatHoldsIt` and `TestTabletRepeatsARetainedEditThatARemovalNoLongerCovers`.
+The script passes with the tablet returning before and after the next backup.
+No test needs the epoch of a depot's *retained* document: in two histories that were tried, the hub regained the edit without it.
+
+**Simulation.** With one hub, documents of 0.4.0 and frequent empty disks in every seed, 14 of the seeds 1 to 11,000 failed before the fix, and 8 after it.
+The fix also changes the interleavings, so not every difference is its effect. "A tablet has not uploaded" fell from 3 seeds to none. What remains was not diagnosed beyond this:
+
+| Seeds | Symptom | On the parent commit |
+|---|---|---|
+| 2826, 4858 | A released record returns to the quarantine | Fails |
+| 4685 | A tablet keeps a stale order of 0.4.0. The fleet has no depot | Fails |
+| 5384 | The hub loses a move of 0.4.0 | Fails |
+| 5716 | A tablet neither lists a refusal of its losing creation nor counts it as pending. It keeps the edit | Fails |
+| 10087 | A tablet and the hub have equal leaves and different digests | Fails |
+| 10765 | A tablet receives a revision of another channel | Fails |
+| 8615 | The same, after the hub has merged a second creation and then receives a move of 0.4.0. The fleet has no depot, and the order was never removed | Passes, because the move arrives first |

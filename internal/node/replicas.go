@@ -101,6 +101,10 @@ func (r *uploadRecorder) recordReplicas(m *protocol.Acknowledgement) {
 	if r.continuous != nil {
 		return
 	}
+	// This precedes the report's BackupSequence, which must complete no confirmation of an earlier epoch.
+	if m.Report != nil && !isFullReplica(l.node.options.Role, l.settings.Channels) {
+		l.database.SetHubEpochID(l.shard.QualifyName(""), m.Report.HubEpochID)
+	}
 	l.mutex.Lock()
 	m = r.completeDeferredLocked(m)
 	previous := r.replicas

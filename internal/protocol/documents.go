@@ -45,8 +45,8 @@ type Document struct {
 	Discarded bool
 	// KeptVersionVector, with Discarded and CapabilityVersion6, is that of the state which the sender has now.
 	KeptVersionVector revtree.VersionVector
-	// RequestsFingerprints and IsDisplaced are those of store.Removal.
-	RequestsFingerprints, IsDisplaced bool
+	// RequestsFingerprints, IsDisplaced and IsUnverified are those of store.Removal.
+	RequestsFingerprints, IsDisplaced, IsUnverified bool
 	// Sequence is that of the change which the removal reports, or 0. It shares an integer with the flags, whose unknown bits every version ignores.
 	Sequence uint64
 }
@@ -82,7 +82,8 @@ func (m *Documents) transcode(c *codec) {
 			transcodeWith(c, &document.VersionVector, revtree.AppendVersionVector, revtree.DecodeVersionVector)
 			c.transcodeChannels(&document.Channels)
 			hasKept := len(document.KeptVersionVector) > 0
-			bits := c.transcodeBits(document.Sequence<<removalSequenceShift, &document.Confirmed, &document.Replicated, &document.Discarded, &document.RequestsFingerprints, &hasKept, &document.IsDisplaced)
+			bits := c.transcodeBits(document.Sequence<<removalSequenceShift, &document.Confirmed, &document.Replicated, &document.Discarded, &document.RequestsFingerprints, &hasKept,
+				&document.IsDisplaced, &document.IsUnverified)
 			if c.decoding {
 				document.Sequence = bits >> removalSequenceShift
 			}

@@ -51,15 +51,20 @@ type ReplicaReport struct {
 	// StoredSequence is the server's sequence number when it had stored what it acknowledges.
 	StoredSequence uint64
 	Replicas       Replicas
+	// HubEpochID is the current epoch of the only hub as far as the server knows, or 0. It needs CapabilityVersion6.
+	HubEpochID uint64
 }
 
 func transcodeReplicaReport(c *codec, r *ReplicaReport) {
 	c.transcodeVarint(&r.StoredSequence)
 	c.transcodeVarint(&r.Replicas.Sequence)
-	hasBackup := r.Replicas.BackupSequence > 0
-	c.transcodeFlags(&r.Replicas.IsSingleCopy, &hasBackup)
+	hasBackup, hasHubEpoch := r.Replicas.BackupSequence > 0, r.HubEpochID != 0
+	c.transcodeFlags(&r.Replicas.IsSingleCopy, &hasBackup, &hasHubEpoch)
 	if hasBackup {
 		c.transcodeVarint(&r.Replicas.BackupSequence)
+	}
+	if hasHubEpoch {
+		c.transcodeVarint(&r.HubEpochID)
 	}
 	transcodeList(c, &r.Replicas.Excluded, MaxExclusions, (*codec).transcodeText)
 }

@@ -159,6 +159,11 @@ func (a *acknowledger) buildReport(storedSequence uint64, delay time.Duration) *
 	}
 	if !a.hasCapability(protocol.CapabilityVersion6) {
 		report.Replicas.BackupSequence = 0
+	} else if a.peer.Role != "tablet" {
+		report.HubEpochID = a.database.GetHubEpochID()
+		if a.local.Role == "hub" && a.local.ReplicaID == 0 && report.Replicas.IsSingleCopy {
+			report.HubEpochID = a.local.GetCurrentEpochID()
+		}
 	}
 	a.reportTimer, a.reportDelay = nil, delay
 	if !isBetweenFullReplicas && report.Replicas.Sequence < report.StoredSequence || len(report.Replicas.Excluded) > 0 {

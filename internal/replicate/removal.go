@@ -10,13 +10,20 @@ import (
 )
 
 // encodeRemoval confirms the removal in transfer if the hubs hold its state.
-func (s *session) encodeRemoval(documentID string, transfer *store.Transfer) protocol.Document {
-	removal := *transfer.Removal
+func (s *session) encodeRemoval(request *store.TransferRequest, transfer *store.Transfer) protocol.Document {
+	documentID, removal := request.ID, *transfer.Removal
 	var replicas protocol.Replicas
 	if s.options.GetReplicas != nil {
 		replicas = s.options.GetReplicas()
 	}
+	isUnverified := removal.IsSingleCopy && removal.HubEpochID != s.database.GetHubEpochID()
 	switch {
+	case isUnverified:
+		// A server would store the confirmation as one of the present epoch.
+		removal.Confirmed, replicas.BackupSequence = s.peer.Role == "tablet" && !slices.Contains(replicas.Excluded, documentID), 0
+		if request.Sequence == 0 { // A client that waits for a confirmation requests the document by id.
+			s.database.VerifyRemoval(documentID)
+		}
 	case !removal.Confirmed && transfer.Retained:
 		removal.Confirmed, removal.IsSingleCopy = replicas.Covers(documentID, transfer.Sequence), replicas.IsSingleCopy
 	case removal.IsSingleCopy:
@@ -31,7 +38,7 @@ func (s *session) encodeRemoval(documentID string, transfer *store.Transfer) pro
 	return protocol.Document{
 		Kind: protocol.KindRemoval, VersionVector: removal.VersionVector, Channels: removal.Channels, Confirmed: removal.Confirmed, Sequence: transfer.Sequence,
 		Replicated:           removal.Confirmed && !removal.IsSingleCopy,
-		RequestsFingerprints: removal.RequestsFingerprints, IsDisplaced: removal.IsDisplaced,
+		RequestsFingerprints: removal.RequestsFingerprints, IsDisplaced: removal.IsDisplaced, IsUnverified: isUnverified,
 	}
 }
 
@@ -54,6 +61,7 @@ func (s *session) decodeRemoval(document *protocol.Document) *store.Removal {
 		VersionVector: document.VersionVector, Channels: document.Channels, IsDiscarded: document.Discarded, MissingChannels: progress.MissingChannels,
 		RequestsFingerprints: document.RequestsFingerprints, Sequence: document.Sequence, KeptVersionVector: document.KeptVersionVector,
 		Confirmed: document.Confirmed && isComplete, IsSingleCopy: !document.Replicated, IsComplete: isComplete, IsDisplaced: document.IsDisplaced, HeldChannels: s.peer.HeldChannels,
+		IsUnverified: document.IsUnverified,
 	}
 }
 
@@ -75,7 +83,7 @@ func (q *retryQueue) followRemovals(merge *frameMerge) (hasRemoval bool) {
 			continue
 		}
 		hasRemoval, hasConfirmation = true, hasConfirmation || merge.batch.Documents[i].Removal.Confirmed
-		if result.Changed {
+		if result.Changed && !merge.batch.Documents[i].Removal.IsUnverified {
 			q.probeDelay = 0
 		}
 		if !result.Dropped {

@@ -142,7 +142,7 @@ func (e *documentEncoder) convertTransfer(request *store.TransferRequest, transf
 		}
 		return document, nil
 	case transfer.Removal != nil && !e.hasChannelFilter():
-		return e.encodeRemoval(request.ID, transfer), nil
+		return e.encodeRemoval(request, transfer), nil
 	// A client without a checkpoint offers many states that are merely old.
 	case transfer.Data == nil, e.isClient && !e.local.Peer && revtree.IsSuperseded(request.ID, transfer.Data, request.HaveSet) &&
 		!e.database.MayBeUnacknowledged(request.ID, transfer.Sequence):

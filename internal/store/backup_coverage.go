@@ -37,6 +37,7 @@ type backupState struct {
 	record atomic.Pointer[backupRecord]
 	// removalSequence is that of a change which has taken a document from a subscriber.
 	removalSequence atomic.Uint64
+	hubEpochs       hubEpochs
 }
 
 type unconfirmedBackup struct {
@@ -91,7 +92,8 @@ func (s *Store) ConfirmBackup(id string) (err error) {
 func (d *Database) loadBackupState() error {
 	var record backupRecord
 	var removalSequence uint64
-	for key, target := range map[string]any{backupRecordKey: &record, unbackedRemovalKey: &removalSequence} {
+	hubEpochIDs := map[string]uint64{}
+	for key, target := range map[string]any{backupRecordKey: &record, unbackedRemovalKey: &removalSequence, hubEpochsKey: &hubEpochIDs} {
 		value, err := d.engine.GetValue(d.space.AppendKey(nil, layout.KindMetadata, key))
 		if err != nil {
 			return err
@@ -100,6 +102,7 @@ func (d *Database) loadBackupState() error {
 	}
 	d.backups.record.Store(&record)
 	d.backups.removalSequence.Store(removalSequence)
+	d.backups.hubEpochs.initialize(hubEpochIDs)
 	return nil
 }
 

@@ -22,6 +22,8 @@ type refetchRequest struct {
 	announced revtree.VersionVector
 	// retainedAt, in Unix seconds, is set while a single hub has confirmed the hidden state.
 	retainedAt int64
+	// hubEpochID, with retainedAt, is Database.GetHubEpochID as of that confirmation.
+	hubEpochID uint64
 	// discarded covers the states that this node has discarded, which its clients may still hold. It requests nothing.
 	discarded revtree.VersionVector
 	// dropped is the evicted version, confirmed by two hubs, of the eviction marker that the state has replaced.
@@ -39,6 +41,7 @@ const (
 	markerDiscarded
 	markerDisputed
 	markerDropped
+	markerHubEpoch
 )
 
 // encode returns nil for the zero marker.
@@ -59,12 +62,18 @@ func (m *refetchRequest) encode() []byte {
 	if len(m.dropped) > 0 {
 		flags |= markerDropped
 	}
+	if m.retainedAt != 0 && m.hubEpochID != 0 {
+		flags |= markerHubEpoch
+	}
 	value := binary.AppendUvarint(binary.AppendUvarint(revtree.AppendVersionVector(nil, m.announced), flags), uint64(m.retainedAt))
 	if len(m.discarded) > 0 {
 		value = revtree.AppendVersionVector(value, m.discarded)
 	}
 	if len(m.dropped) > 0 {
 		value = revtree.AppendVersionVector(value, m.dropped)
+	}
+	if flags&markerHubEpoch != 0 {
+		value = binary.AppendUvarint(value, m.hubEpochID)
 	}
 	return value
 }
@@ -85,9 +94,12 @@ func decodeRefetchRequest(value []byte) refetchRequest {
 		}
 	}
 	if flags&markerDropped != 0 {
-		if m.dropped, _, err = revtree.DecodeVersionVector(d.Data); err != nil {
+		if m.dropped, d.Data, err = revtree.DecodeVersionVector(d.Data); err != nil {
 			return refetchRequest{isPending: true}
 		}
+	}
+	if flags&markerHubEpoch != 0 {
+		m.hubEpochID = d.ReadUvarint()
 	}
 	return m
 }
@@ -109,6 +121,8 @@ type refetchUpdate struct {
 	announced revtree.VersionVector
 	discarded revtree.VersionVector
 	dropped   revtree.VersionVector
+	// hubEpochID belongs to refetchRetain.
+	hubEpochID uint64
 	// lacksBlob keeps the marker pending after refetchClear.
 	lacksBlob bool
 }
@@ -128,6 +142,7 @@ func (c *change) computeMarker(m refetchRequest, subscription layout.ChannelSet)
 	switch isOutside := c.isOutside(subscription); {
 	case update.action == refetchRetain:
 		m.isPending, m.announced, m.retainedAt = false, update.announced, cmp.Or(m.retainedAt, time.Now().Unix())
+		m.hubEpochID = update.hubEpochID
 	case update.action == refetchDispute:
 		m.isPending, m.isDisputed = true, true
 	case update.action == refetchMark, isOutside && (c.isModified || update.action == refetchClear):

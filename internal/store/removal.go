@@ -49,6 +49,7 @@ func (t *transaction) applyRemoval(c *change, removal *Removal, origin uint64, r
 		t.storeRemoval(c, removal, origin)
 		return nil
 	}
+	t.repeatUnverifiedUpload(c, removal, origin, covers, result)
 	if marker := t.database.refetches.find(c.id); !covers && marker.retainedAt != 0 && !marker.isPending && !c.isModified &&
 		removal.Confirmed && removal.VersionVector.Dominates(marker.announced) {
 		// Only the sequence that the retention has issued is unacknowledged. A pending marker would issue another, without end.
@@ -62,11 +63,11 @@ func (t *transaction) applyRemoval(c *change, removal *Removal, origin uint64, r
 	if covers && removal.Confirmed {
 		// A client whose edit this node has only forwarded needs the removal again, perhaps in a channel that the state never had.
 		// So does one whose edit has taken another route. A backup that covers the former sequence may lack that edit.
-		marker := t.database.refetches.find(c.id)
-		if (marker.isPending || !marker.announced.Dominates(removal.VersionVector)) && !c.state.VersionVector().Dominates(removal.VersionVector) {
+		marker, hubEpochID := t.database.refetches.find(c.id), t.database.GetHubEpochID()
+		if (marker.isPending || marker.hubEpochID != hubEpochID || !marker.announced.Dominates(removal.VersionVector)) && !c.state.VersionVector().Dominates(removal.VersionVector) {
 			c.isModified, c.origin, c.removedHistory, result.Changed = true, origin, sortChannels(removal.Channels), true
 		}
-		c.refetch.action, c.refetch.announced = refetchRetain, removal.VersionVector
+		c.refetch.action, c.refetch.announced, c.refetch.hubEpochID = refetchRetain, removal.VersionVector, hubEpochID
 		t.database.refetches.retained.add(c.id, 0)
 		if t.database.refetches.find(c.id).retainedAt == 0 {
 			t.database.refetches.unconfirmed.findQueue(c.id).releaseAll()
@@ -88,7 +89,7 @@ func (t *transaction) updateStub(c *change, removal *Removal, origin uint64) (is
 		return true
 	case !c.previous.Exists():
 		c.refetch.action = refetchClear
-	case c.loadError == nil && c.evictedVersion.Dominates(removal.VersionVector):
+	case c.loadError == nil && c.evictedVersion.Dominates(removal.VersionVector) && (!removal.Confirmed || !t.hasUnverifiedMarker(c)):
 		t.updateRemovalRequest(c)
 	case removal.Confirmed:
 		t.storeRemoval(c, removal, origin)
@@ -101,6 +102,10 @@ func (t *transaction) updateStub(c *change, removal *Removal, origin uint64) (is
 
 // storeRemoval replaces c with an eviction marker that passes the confirmed removal on.
 func (t *transaction) storeRemoval(c *change, removal *Removal, origin uint64) {
+	if t.hasUnverifiedMarker(c) {
+		c.evictedVersion = nil
+	}
+	c.hubEpochID = t.database.GetHubEpochID()
 	c.isEvictedVersionReplicated = !removal.IsSingleCopy && (c.isEvictedVersionReplicated || removal.VersionVector.Dominates(c.evictedVersion))
 	c.evictedVersion = c.evictedVersion.Union(removal.VersionVector)
 	if len(removal.Channels) == 0 {
@@ -164,6 +169,9 @@ func (c *change) computeRemovalFlags(tracksPulledOnly bool) (flags uint64) {
 func (d *Database) relayConfirmation(id string, pointer *layout.Header, removal *Removal) {
 	removal.IsSingleCopy = len(removal.VersionVector) > 0 && d.isRemovedBySingleCopy(id, pointer)
 	removal.Confirmed = removal.IsSingleCopy || len(removal.VersionVector) > 0 && pointer.IsEvicted()
+	if pointer.IsHidden() {
+		removal.HubEpochID = d.refetches.find(id).hubEpochID
+	}
 	if marker := d.refetches.find(id); pointer.IsHidden() && !marker.isPending {
 		// A client may hold edits that the upstream has, and the retained state lacks.
 		removal.VersionVector = removal.VersionVector.Union(marker.announced)

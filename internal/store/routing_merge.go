@@ -102,7 +102,7 @@ func (d *Database) routePull(c *change, transfer *revtree.Transfer) routing.Admi
 func (h *Handle) isTransferCovered(t *transaction, c *change, transfer *revtree.Transfer) bool {
 	required := transfer.ListWriterEntries()
 	if c.state.LeafCount() == 0 {
-		return len(required) > 0 && c.evictedVersion.Proves(c.id, required)
+		return len(required) > 0 && !t.hasUnverifiedMarker(c) && c.evictedVersion.Proves(c.id, required)
 	}
 	// After an import without a version vector, a reader has entries that no node can bring here.
 	isReadOnly := !h.access.WriteAll && len(h.write) == 0

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -60,6 +61,8 @@ type change struct {
 	previousWinner revtree.Leaf
 	// evictedVersion is the version vector of an eviction marker.
 	evictedVersion revtree.VersionVector
+	// hubEpochID is Database.GetHubEpochID as of the confirmation of evictedVersion.
+	hubEpochID uint64
 	// removedHistory is the channel history that an upstream has sent with a removal.
 	removedHistory []string
 	// isHidden and isEvictedVersionReplicated are layout.FlagHidden and layout.FlagReplicated. hasOwnEdit is set by a
@@ -213,7 +216,7 @@ func (t *transaction) load(c *change) error {
 			c.previousPayload = t.reader.loadedPayload
 		}
 	case c.previous.IsEvicted():
-		c.evictedVersion, err = t.reader.loadEvictedVersion(c.id, &c.previous)
+		c.evictedVersion, c.hubEpochID, err = t.reader.loadEvictionMarker(c.id, &c.previous)
 	}
 	if errors.Is(err, ErrCorruption) {
 		// The lost state may have held counters of the current writer.
@@ -243,15 +246,22 @@ func (c *change) setLoadedState(state *revtree.State) {
 
 // loadEvictedVersion returns the version vector of the eviction marker h.
 func (r *reader) loadEvictedVersion(id string, h *layout.Header) (revtree.VersionVector, error) {
+	evictedVersion, _, err := r.loadEvictionMarker(id, h)
+	return evictedVersion, err
+}
+
+// loadEvictionMarker also returns the epoch of the only hub that has confirmed the eviction marker h, or 0.
+func (r *reader) loadEvictionMarker(id string, h *layout.Header) (_ revtree.VersionVector, hubEpochID uint64, _ error) {
 	stored, err := r.readRecord(id, h)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	evictedVersion, _, err := revtree.DecodeVersionVector(stored.Payload)
+	evictedVersion, rest, err := revtree.DecodeVersionVector(stored.Payload)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrCorruption, err)
+		return nil, 0, fmt.Errorf("%w: %w", ErrCorruption, err)
 	}
-	return evictedVersion, nil
+	hubEpochID, _ = binary.Uvarint(rest)
+	return evictedVersion, hubEpochID, nil
 }
 
 // noteResult records the outcome of a successful mutation of c.state.
@@ -344,6 +354,9 @@ func (t *transaction) encode(buffer []byte, c *change) ([]byte, error) {
 	var err error
 	if c.next.IsEvicted() {
 		buffer = revtree.AppendVersionVector(buffer, c.evictedVersion)
+		if c.hubEpochID != 0 && !c.isEvictedVersionReplicated {
+			buffer = binary.AppendUvarint(buffer, c.hubEpochID)
+		}
 	} else if buffer, err = t.appendPayload(buffer, c); err != nil {
 		return nil, err
 	}

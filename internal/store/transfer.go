@@ -258,13 +258,18 @@ func (s *transferSource) buildRemoval(r *reader, request *TransferRequest, point
 	if !isKnown && len(claimed) == 0 {
 		return nil, nil
 	}
-	versionVector, err := r.loadVersionVector(request.ID, pointer)
+	removal := &Removal{RequestsFingerprints: isKnown && s.handle.maySupplyFingerprints(request.ID, pointer)}
+	var err error
+	if pointer.IsEvicted() {
+		removal.VersionVector, removal.HubEpochID, err = r.loadEvictionMarker(request.ID, pointer)
+	} else {
+		removal.VersionVector, err = r.loadVersionVector(request.ID, pointer)
+	}
 	if err != nil {
 		return nil, err
 	}
-	removal := &Removal{VersionVector: versionVector, RequestsFingerprints: isKnown && s.handle.maySupplyFingerprints(request.ID, pointer)}
 	r.database.relayConfirmation(request.ID, pointer, removal)
-	versionVector = removal.VersionVector
+	versionVector := removal.VersionVector
 	isCovered := versionVector.Dominates(claimed)
 	removal.IsDisplaced = !isCovered && s.handle.mayHoldDisplacedState(request.ID)
 	if !isKnown {

@@ -258,6 +258,10 @@ type Removal struct {
 	// Confirmed is set if two hubs, or the only hub and its backup, hold VersionVector durably. With IsSingleCopy, only that hub does.
 	// The store sets them only to relay an upstream's confirmation.
 	Confirmed, IsSingleCopy bool
+	// HubEpochID, with IsSingleCopy on the sender, is Database.GetHubEpochID as of the confirmation.
+	HubEpochID uint64
+	// IsUnverified, on the receiver, tells that the only hub has had another epoch since. The receiver uploads a retained state again.
+	IsUnverified bool
 	// IsComplete is set if the sender holds every subscribed channel, so that the document has moved
 	// into none of them. Confirmed implies it.
 	IsComplete bool
