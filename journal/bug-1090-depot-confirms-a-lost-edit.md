@@ -35,6 +35,10 @@ No node has the edit then, and the tablet is caught up. If the tablet syncs with
 **Cost.** With two hubs the epoch is 0, and is neither sent nor stored. With one, it adds up to 10 bytes to each such report and marker.
 Every start of the hub counts, also with an intact disk. After it, a retained edit whose marker is older may be uploaded once more, and a manual tablet needs a further sync to drop it.
 A stale state that a tablet offers for such a marker becomes a pending record. None of this was timed.
+After a restart, a stale tablet's sync with its depot moved 3.3 MB instead of 28 KB (200 orders with a photo of 100 KB each, one run).
+
+**Open.** A tester model found two regressions, [1160](bug-1160-reader-refused-after-a-hub-restart.md) and [1161](bug-1161-repeated-uploads-exceed-the-pending-limit.md),
+and a case that the fix covers only in part, [1162](bug-1162-lost-edits-return-slowly.md). The fix stays, because none of them lost an edit.
 
 **Tests.** `TestDepotForwardsARetainedEditThatTheOnlyHubHasLost`, `TestRetainedEditIsDroppedOnlyAfterABackupThatHoldsIt` and `TestTabletRepeatsARetainedEditThatARemovalNoLongerCovers`.
 The script passes with the tablet returning before and after the next backup.
