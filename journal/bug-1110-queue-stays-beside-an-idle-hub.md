@@ -1,6 +1,6 @@
 # Bug 1110: thousands of catch-ups wait at one hub while the other is idle
 
-Open. A tester model found it in [the overload of a full-size fleet](where-the-time-goes-after-the-tail-work.md#what-breaks), in one run.
+A tester model found it in [the overload of a full-size fleet](where-the-time-goes-after-the-tail-work.md#what-breaks), in one run.
 
 ## How it showed
 
@@ -15,14 +15,24 @@ Open. A tester model found it in [the overload of a full-size fleet](where-the-t
 
 Hub 0 was nearly idle from second 134 on. 1,896 tablets had not finished after 190 s, when the benchmark cancelled them.
 
-## Likely cause
+## Cause
 
-It was not traced, and no profile covers that interval.
+That run was not traced. Three rules each keep a tablet in the queue for ever, and a test shows each.
 
-- `listRedirectable` omits resumed sessions and those that were redirected once, and `selectExcess` those that have had a slot. No rule moves any of them later, however long they wait.
-- A client marks a catch-up as resumed once it has run for 1 s. Resumed sessions use smaller units and send no manifest, which may explain the processor time.
-  Tablets that the kill had sent to hub 1 received 159 KB and sent 24, against 132 and 14 for those that hub 0 finished.
+- The client looked for another hub only among the servers that its pass had not tried. A tablet that the kill had sent to hub 1 had none left.
+- The hub never redirected a resumed session, and a client marks a catch-up as resumed once it has run for 1 s.
+- A session stayed once it had had a slot or a page, however long it then waited for the next.
 
-## Test
+Resumed sessions use smaller units and send no manifest, which may explain the processor time. That is unchanged.
 
-None yet. `bench storm -scenario burst+kill-hub` does not restart the hub during the storm.
+## Fix
+
+The exceptions exist because a move costs more than a short wait. They now end once a session has waited for 5 s and for most of its life.
+The bound on the two queues still decides how many move. The client also dials the servers that have failed in its pass.
+
+It still moves once in a pass. With repeated moves, a tablet that the other hub refuses would lose its position in the queue every 5 s.
+
+**Cost.** An overdue tablet repeats the comparison that it has made with the first hub. The overload was not repeated at full size.
+
+**Tests.** `TestQueuedTabletsReturnToAHubThatHasRestarted`, `TestOverdueTabletsMoveAfterTheirFirstPage` and `TestResumedCatchUpsStayInTheQueueUntilTheyAreOverdue`.
+The last replaces a test that required resumed sessions to stay for 30 s beside an idle hub.

@@ -2,4 +2,10 @@
 
 **Found** by a tester model, as a cost of the fix of bug 879; it served after 0.4 s before. `Machine.hasUntriedServer` awaits `runPulls`, which tries the upstreams in turn.
 
-**Open; no code was tried.** Each further upstream should get the 10 s of any other source.
+**Cause.** Each such pull was a whole one-shot sync, which makes four passes with growing timeouts.
+
+**Fix.** The pull ends at the first timeout of a server that has accepted no session, which takes 12 s. A server that refuses or breaks a session still gets every pass.
+
+**Cost.** A hub that stays silent for 12 s counts as unreachable, so the depot can serve without the writes that only this hub has. They arrive later.
+
+**Test.** `TestEmptyDepotWaitsForOneTimeoutOfASilentHub`.

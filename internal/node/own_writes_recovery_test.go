@@ -57,6 +57,20 @@ func TestRestoredNodeAsksEveryUpstreamForItsWrites(t *testing.T) {
 	}
 }
 
+func TestEmptyDepotWaitsForOneTimeoutOfASilentHub(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		f.addUnlinkedHub("first").edit("order", "crew")
+		f.addUnlinkedHub("second")
+		f.silent = "second"
+		depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("first", "second")})
+		time.Sleep(5 * time.Second)
+		require.ErrorIs(t, depot.CheckUp(), node.ErrNotReady)
+		time.Sleep(8 * time.Second)
+		require.NoError(t, depot.CheckUp())
+		depot.requireDocumentCount(1)
+	})
+}
+
 func TestRestoredHubRefusesADatabaseThatItsBackupLacks(t *testing.T) {
 	runFleetTest(t, func(t *testing.T, f *fleet) {
 		first := f.addUnlinkedHub("first")

@@ -355,8 +355,14 @@ func (l *link) pullOnce(continuous *serverGroup, serverURL string) (isInterrupte
 	})
 	client.Servers = l.listServers(group.urls)
 	o := l.observeSessions(client, group, group.urls)
-	client.OnFailure = func(error) { isInterrupted = isInterrupted || o.session.conn != nil }
-	_ = l.node.supervisor.RunOnline(l.lifetime, func(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(l.lifetime)
+	defer cancel()
+	client.OnFailure = func(err error) {
+		if isInterrupted = isInterrupted || o.session.conn != nil; !isInterrupted && errors.Is(err, replicate.ErrStalled) {
+			cancel() // Clients wait for this pull, so a silent server gets one timeout.
+		}
+	}
+	_ = l.node.supervisor.RunOnline(ctx, func(ctx context.Context) error {
 		_, err := client.RunOnce(ctx)
 		return err
 	})

@@ -24,6 +24,8 @@ const (
 	imbalanceFactor, imbalanceMargin = 2, 2
 	// A redirected session counts toward the peer's queue for redirectTimeout. After that its client is assumed to stay.
 	redirectTimeout = 2 * time.Second
+	// overdueWait exceeds the time that a move costs on a slow link, including the work that is repeated.
+	overdueWait = 5 * time.Second
 )
 
 // sessionLoad is the part of a session that the balancer reads.
@@ -31,6 +33,8 @@ type sessionLoad struct {
 	// waiterCount counts the units that wait for a slot. isAdmitted tells that a unit has had one.
 	waiterCount atomic.Int32
 	isAdmitted  atomic.Bool
+	// waitStartTime is when waiterCount last left 0.
+	waitStartTime atomic.Pointer[time.Time]
 	// redirectTime is nil until the client is redirected.
 	redirectTime atomic.Pointer[time.Time]
 	// isSendingPing and isSendingReport each limit a session between hubs to one blocked write.
@@ -130,7 +134,7 @@ func (e *Engine) pollPeers(database *store.Database) {
 
 func (g *sessionGroup) hasBacklog() bool {
 	for s := range g.catchUps {
-		if s.awaitsFirstSlot() && time.Since(s.startTime) >= backlogDelay {
+		if s.awaitsFirstSlot() && time.Since(s.startTime) >= backlogDelay || s.isOverdue() {
 			return true
 		}
 	}
@@ -139,6 +143,22 @@ func (g *sessionGroup) hasBacklog() bool {
 
 func (s *session) awaitsFirstSlot() bool {
 	return s.load.waiterCount.Load() > 0 && !s.load.isAdmitted.Load()
+}
+
+// isOverdue tells that a catch-up has spent most of its time, and at least overdueWait, waiting for slots.
+// A move then costs less than the queue, whatever progress the session has made.
+func (s *session) isOverdue() bool {
+	waitDuration := time.Duration(s.slotWaitNanoseconds.Load())
+	if startTime := s.load.waitStartTime.Load(); startTime != nil && s.load.waiterCount.Load() > 0 {
+		waitDuration += time.Since(*startTime)
+	}
+	return waitDuration >= max(overdueWait, time.Since(s.startTime)/2) && !notify.IsClosed(s.caughtUp)
+}
+
+// wasRedirectedWithin tells whether the latest redirect is younger than duration.
+func (s *session) wasRedirectedWithin(duration time.Duration) bool {
+	redirectTime := s.load.redirectTime.Load()
+	return redirectTime != nil && time.Since(*redirectTime) < duration
 }
 
 // sendInBackground bypasses the sender, which may wait for the disk. It drops message while isSending is set.
@@ -224,11 +244,14 @@ func (g *sessionGroup) combineReports() (combined loadReport, isKnown bool) {
 	return combined, isKnown
 }
 
-// listRedirectable returns the catch-ups that have not been redirected, and whose clients take the flags of a heartbeat.
-// It omits resumed ones, whose progress is a checkpoint with this hub.
+// listRedirectable returns the catch-ups whose clients take the flags of a heartbeat. Until they are overdue it omits
+// those that have been redirected, and resumed ones, whose progress is a checkpoint with this hub.
 func (g *sessionGroup) listRedirectable() (sessions []*session) {
 	for s := range g.catchUps {
-		if s.load.redirectTime.Load() == nil && notify.IsClosed(s.established) && !notify.IsClosed(s.caughtUp) && s.takesHeartbeatFlags() && !s.isResumed {
+		if !notify.IsClosed(s.established) || notify.IsClosed(s.caughtUp) || !s.takesHeartbeatFlags() {
+			continue
+		}
+		if s.load.redirectTime.Load() == nil && !s.isResumed || s.isOverdue() && !s.wasRedirectedWithin(overdueWait) {
 			sessions = append(sessions, s)
 		}
 	}
@@ -236,13 +259,13 @@ func (g *sessionGroup) listRedirectable() (sessions []*session) {
 }
 
 // selectExcess returns the tablets whose move brings the queue within its bound. They are the newest, which would
-// wait longest, and no work has been done for them.
+// wait longest, of those that are overdue or for which no work has been done.
 func (g *sessionGroup) selectExcess(peerQueueLength int) []*session {
 	queueLength := 0
 	for s := range g.catchUps {
-		switch redirectTime := s.load.redirectTime.Load(); {
+		switch {
 		case s.load.waiterCount.Load() == 0:
-		case redirectTime != nil && time.Since(*redirectTime) < redirectTimeout:
+		case s.wasRedirectedWithin(redirectTimeout):
 			peerQueueLength++
 		default:
 			queueLength++
@@ -252,7 +275,9 @@ func (g *sessionGroup) selectExcess(peerQueueLength int) []*session {
 	if excessCount <= 0 {
 		return nil
 	}
-	sessions := slices.DeleteFunc(g.listRedirectable(), func(s *session) bool { return !s.awaitsFirstSlot() || s.peer.Role != tabletRole })
+	sessions := slices.DeleteFunc(g.listRedirectable(), func(s *session) bool {
+		return s.peer.Role != tabletRole || s.load.waiterCount.Load() == 0 || !s.awaitsFirstSlot() && !s.isOverdue()
+	})
 	slices.SortFunc(sessions, func(a, b *session) int { return b.startTime.Compare(a.startTime) })
 	return sessions[:min(excessCount, len(sessions))]
 }

@@ -224,13 +224,51 @@ func TestRedirectedTabletReturnsOnceIfThePeerRefusesIt(t *testing.T) {
 	})
 }
 
-func TestResumedCatchUpsStayInTheQueue(t *testing.T) {
+func TestResumedCatchUpsStayInTheQueueUntilTheyAreOverdue(t *testing.T) {
 	runWithHubPair(t, func(p *hubPair) {
 		defer p.occupySlots(p.a.engine)()
 		p.isResumed = true
 		p.startSyncs(6, p.a, p.b)
-		time.Sleep(30 * time.Second)
+		time.Sleep(overdueWait - time.Millisecond)
 		p.requireCount("dials of b", &p.b.dialCount, 0)
+		time.Sleep(time.Second)
+		p.requireCount("syncs completed by b", &p.b.completedCount, 6-imbalanceMargin)
+	})
+}
+
+func TestQueuedTabletsReturnToAHubThatHasRestarted(t *testing.T) {
+	for _, isResumed := range []bool{false, true} {
+		runWithHubPair(t, func(p *hubPair) {
+			defer p.occupySlots(p.a.engine)()
+			p.isResumed = isResumed
+			p.b.isUnready.Store(true)
+			p.b.isRefusing.Store(true)
+			p.startSyncs(12, p.b, p.a)
+			time.Sleep(30 * time.Second)
+			p.b.isUnready.Store(false)
+			p.b.isRefusing.Store(false)
+			time.Sleep(time.Second)
+			p.requireCount("syncs completed by b", &p.b.completedCount, 12-imbalanceMargin)
+		})
+	}
+}
+
+func TestOverdueTabletsMoveAfterTheirFirstPage(t *testing.T) {
+	runWithHubPair(t, func(p *hubPair) {
+		p.a.engine.tuning.PageOffers, p.a.dialDuration = 1, time.Millisecond
+		for index := range 200 {
+			_, err := p.a.options.Handle.Write([]store.Edit{{ID: fmt.Sprint("order-", index), Body: []byte(`{}`)}})
+			require.NoError(t, err)
+		}
+		for _, client := range p.startSyncs(6, p.a, p.b) { // The first pages arrive, and are merged after a second.
+			time.AfterFunc(time.Second, p.occupySlots(client.Engine))
+		}
+		time.Sleep(time.Second / 2)
+		defer p.occupySlots(p.a.engine)()
+		time.Sleep(overdueWait / 2)
+		p.requireCount("dials of b", &p.b.dialCount, 0)
+		time.Sleep(overdueWait)
+		p.requireCount("syncs completed by b", &p.b.completedCount, 6-imbalanceMargin)
 	})
 }
 

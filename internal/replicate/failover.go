@@ -26,6 +26,8 @@ const (
 type failoverState struct {
 	// untried lists the servers that the round has left, without that of the current session.
 	untried []int
+	// failed lists the servers whose dial or session has failed in this round. One may have restarted since.
+	failed []int
 	// replacement is the connection with which a watchdog has ended the last session, or nil.
 	replacement *dialResult
 	// repeatCount is the number of sessions that the current server still gets.
@@ -81,7 +83,7 @@ func (c *Client) selectFirstServer() int {
 func (c *Client) iterateRound(ctx context.Context, servers []int) iter.Seq[dialResult] {
 	return func(yield func(dialResult) bool) {
 		c.untried, c.repeatCount, c.hasOnlyLocalFailures, c.hasAvoidedSlowServer = servers, 0, true, false
-		c.hasMetHolder, c.postponed, c.refusingHolder = false, nil, nil
+		c.hasMetHolder, c.postponed, c.refusingHolder, c.failed = false, nil, nil, nil
 		for previousIndex := -1; len(c.untried) > 0 && ctx.Err() == nil; {
 			failoverDelay := c.failoverDelay
 			for dial := range c.iterateDials(ctx) {
@@ -155,6 +157,9 @@ func (c *Client) scheduleReturnToHolder(serverIndex int, result Result) {
 func (c *Client) recordOutcome(dial dialResult, result Result, err error) {
 	c.hasOnlyLocalFailures = c.hasOnlyLocalFailures && remote.IsLocalFailure(dial.err)
 	c.hasMetHolder = c.hasMetHolder || result.needsOtherServer() && len(result.MissingChannels) == 0
+	if err != nil && !slices.Contains(c.failed, dial.serverIndex) {
+		c.failed = append(c.failed, dial.serverIndex)
+	}
 	if result.hasSettled || hasProgressed(result, err) {
 		c.dialer.timeoutCount = 0
 	} else if errors.Is(err, ErrStalled) && !result.wasStandby && !errors.Is(err, errRedirected) {

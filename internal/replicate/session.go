@@ -190,6 +190,9 @@ func (s *session) schedule(ctx context.Context, work func() error) error {
 	}
 	requestTime := time.Now()
 	class, priority := s.computePriority(requestTime)
+	if s.load.waiterCount.Load() == 0 {
+		s.load.waitStartTime.Store(&requestTime)
+	}
 	s.load.waiterCount.Add(1)
 	err := s.engine.scheduler.Acquire(ctx, class, priority)
 	s.load.waiterCount.Add(-1)

@@ -11,6 +11,9 @@ import (
 func (s *session) setHeartbeatFlags(m *protocol.Heartbeat) {
 	m.IsSlow, m.OffersStandby = s.engine.isSlow(s.database), s.options.OffersStandby && m.IntervalSeconds > 0
 	m.HasTimelyPeer = s.load.redirectTime.Load() != nil && !s.load.isAdmitted.Load() || m.IsSlow && s.engine.hasAvailablePeer(s.database)
+	if s.wasRedirectedWithin(redirectTimeout) && s.isOverdue() {
+		m.IsSlow, m.HasTimelyPeer = true, true // The client leaves even if its first page has arrived.
+	}
 }
 
 // takesHeartbeatFlags tells whether the client of the session reads the flags of a heartbeat. It needs the client's Hello.

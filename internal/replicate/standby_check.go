@@ -3,6 +3,7 @@ package replicate
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/portmere/coppice/internal/notify"
@@ -85,7 +86,7 @@ func (w *watchdog) compareServers(ctx context.Context, current silence) error {
 	return fmt.Errorf("%w: %s", errServerSilent, reason)
 }
 
-// leaveSlowServer ends a catch-up that its server has redirected, if a server that the round has left connects.
+// leaveSlowServer ends a catch-up that its server has redirected, if an untried server connects, or one that has failed in this round.
 // It tries once in a round. A catch-up whose first page has begun to arrive stays, unless the server is slow.
 func (w *watchdog) leaveSlowServer(ctx context.Context, current silence) error {
 	c := w.client
@@ -96,8 +97,17 @@ func (w *watchdog) leaveSlowServer(ctx context.Context, current silence) error {
 		return nil
 	}
 	c.hasAvoidedSlowServer = true
-	for dial := range c.dialer.iterateResults(ctx, c.untried, probeDial, c.Wakeups) {
+	candidates := slices.Clone(c.untried)
+	for _, index := range c.failed {
+		if index != w.serverIndex && !slices.Contains(candidates, index) {
+			candidates = append(candidates, index)
+		}
+	}
+	for dial := range c.dialer.iterateResults(ctx, candidates, probeDial, c.Wakeups) {
 		if dial.err == nil && !shouldStay() {
+			if !slices.Contains(c.untried, dial.serverIndex) {
+				c.untried = append(c.untried, dial.serverIndex)
+			}
 			c.replacement = &dial
 			return errRedirected
 		}
