@@ -59,6 +59,8 @@ type link struct {
 	attachments                 attachmentManager
 	// mayBeUnmerged follows stored.Ledger in a shard link. The store calls it under its own locks.
 	mayBeUnmerged atomic.Pointer[func(id string) bool]
+	// completeDepots maps a server's URL to whether its latest Hello was that of a depot with every channel.
+	completeDepots sync.Map
 
 	mutex  sync.Mutex
 	stored storedStatus
@@ -360,7 +362,7 @@ func (l *link) newClient(group *serverGroup, continuous bool, onProgress func(re
 // newSyncClient returns the client of a one-shot sync. Beside continuous sessions, it lets the gate's pulls end a recovery.
 func (l *link) newSyncClient(ctx context.Context, group *serverGroup, onProgress func(replicate.Progress)) *replicate.Client {
 	client := l.newClient(group, false, onProgress)
-	client.FirstServerIndex = l.findContinuousServer(group, client.Servers)
+	client.FirstServerIndexes = l.listFirstServers(group, client.Servers)
 	if client.CheckRecovery != nil {
 		client.CheckRecovery = func() error {
 			for changed := l.node.WatchReadiness(); l.gate.verdict.Load().AwaitsOtherUpstreams && ctx.Err() == nil; changed = l.node.WatchReadiness() {
@@ -375,16 +377,24 @@ func (l *link) newSyncClient(ctx context.Context, group *serverGroup, onProgress
 	return client
 }
 
-// findContinuousServer returns the index of the server with every channel that the continuous session beside group uses, or else 0.
-// Another server may lack moves that this node has pulled, and would refuse the edits that follow them.
-func (l *link) findContinuousServer(group *serverGroup, servers []replicate.Server) int {
+// listFirstServers returns the index of the server with every channel that the continuous session beside group uses, if any.
+// Another hub may lack moves that this node has pulled, and would refuse the edits that follow them. A depot forwards
+// those edits, and may be much nearer, so the depots that precede that server stay ahead of it.
+func (l *link) listFirstServers(group *serverGroup, servers []replicate.Server) (indexes []int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	continuous := group.continuous
 	if continuous == nil || !continuous.connected || len(replicate.FindMissingChannels(l.settings.Channels, continuous.recorder.peer)) > 0 {
-		return 0
+		return nil
 	}
-	return max(0, slices.IndexFunc(servers, func(server replicate.Server) bool { return server.Name == continuous.server }))
+	for index, server := range servers {
+		if server.Name == continuous.server {
+			return append(indexes, index)
+		} else if isDepot, _ := l.completeDepots.Load(group.urls[index]); isDepot == true {
+			indexes = append(indexes, index)
+		}
+	}
+	return nil
 }
 
 // newOvertakingCheck returns replicate.ClientOptions.IsOvertaken for a one-shot sync that starts now, beside the sessions of continuous.

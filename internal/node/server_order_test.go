@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/store"
@@ -87,6 +88,27 @@ func TestSyncStartsWithTheServerOfTheContinuousSession(t *testing.T) {
 		require.NoError(f.t, err)
 		if result.Peer != "hub" {
 			f.t.Errorf("the sync used %q, expected hub", result.Peer)
+		}
+	})
+}
+
+// Bug 1170.
+func TestSyncPrefersItsDepotToTheHubOfTheContinuousSession(t *testing.T) {
+	runQuarantineTest(t, func(f *quarantineFixture) {
+		home := f.addHomeDepot()
+		require.NoError(f.t, f.tablet.SetLink(node.Link{Database: databaseName, Upstreams: buildURLs("home", "hub"), Channels: []string{"crew"}, Token: "tablet"}))
+		waitUntilQuiescent()
+		home.stop()
+		time.Sleep(30 * time.Second)
+		home.start()
+		time.Sleep(10 * time.Second)
+		if server := f.tablet.getStatus().Server; !strings.Contains(server, "hub") {
+			f.t.Fatalf("the continuous session uses %q, expected hub", server)
+		}
+		result, err := f.tablet.Sync(f.t.Context(), databaseName, nil)
+		require.NoError(f.t, err)
+		if result.Peer != "home" {
+			f.t.Errorf("the sync used %q, expected home", result.Peer)
 		}
 	})
 }

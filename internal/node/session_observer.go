@@ -164,6 +164,7 @@ func (o *sessionObserver) observeHello(peer *protocol.Hello) error {
 	evidence := l.collectEvidence(peer)
 	missingChannels := replicate.FindMissingChannels(l.settings.Channels, peer)
 	o.partialServers[o.session.serverURL] = len(missingChannels) > 0
+	l.completeDepots.Store(o.session.serverURL, peer.Role == string(RoleDepot) && len(missingChannels) == 0)
 	o.lacksOnlyGrants = len(missingChannels) > 0 && (o.lacksOnlyGrants || peer.SentChannels != nil &&
 		!slices.ContainsFunc(missingChannels, func(channel string) bool { return slices.Contains(peer.SentChannels, channel) }))
 	// A server that lacks a channel cannot tell that this database is complete.

@@ -44,8 +44,8 @@ type Wakeups struct {
 type Client struct {
 	Engine  *Engine
 	Servers []Server
-	// FirstServerIndex is the server that RunOnce tries before the others.
-	FirstServerIndex int
+	// FirstServerIndexes lists the servers that RunOnce tries before the others.
+	FirstServerIndexes []int
 	// Prepare returns the options of the next session, and also precedes OnFailure for a failed dial. An error is final.
 	Prepare func(server Server) (ClientOptions, error)
 	// MaxBackoff bounds the delay between passes over the servers. OnFailure may change it.

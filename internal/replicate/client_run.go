@@ -38,7 +38,7 @@ func (c *Client) RunOnce(ctx context.Context) (Result, error) {
 		// unrecovered is a result that only CheckRecovery has refused.
 		var partial, unrecovered *Result
 		progressed, retryable := false, false
-		for dial := range c.iterateRound(ctx, c.listServersFrom(c.FirstServerIndex)) {
+		for dial := range c.iterateRound(ctx, c.listServersFrom(c.FirstServerIndexes...)) {
 			options, err := c.prepareSession(dial)
 			if err != nil {
 				return total, err

@@ -51,11 +51,11 @@ type failoverState struct {
 	failBackTime  time.Time
 }
 
-// listServersFrom returns firstIndex, and then the other servers in order of preference.
-func (c *Client) listServersFrom(firstIndex int) []int {
-	indexes := []int{firstIndex}
+// listServersFrom returns firstIndexes, and then the other servers in order of preference.
+func (c *Client) listServersFrom(firstIndexes ...int) []int {
+	indexes := slices.Clone(firstIndexes)
 	for index := range c.Servers {
-		if index != firstIndex {
+		if !slices.Contains(firstIndexes, index) {
 			indexes = append(indexes, index)
 		}
 	}
