@@ -6,6 +6,7 @@
 
 **Cause.** Only the decoder enforces `protocol.MaxChannels`. Grants and links are not checked against it.
 
-**Open; no code was tried.**
+**Fix.** The read grant of a credential, user or group, a link and a native `_replicate` are refused past the limit. Several groups can still exceed it together,
+so a server also refuses such a session, with a reason that names the limit. A link with fewer channels syncs then. Write grants are never sent, and have no such limit.
 
-**Test.** `TestGrantPastTheProtocolLimitIsRefusedOrSyncs` is expected to fail.
+**Tests.** `TestGrantPastTheProtocolLimitIsRefusedOrSyncs` and `TestSessionPastTheChannelLimitIsRefusedWithThatLimit`.

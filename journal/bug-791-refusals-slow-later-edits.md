@@ -6,6 +6,10 @@
 
 **Cause.** Each acknowledgement sorts all deferred ids in `listDeferred`, and each checkpoint stores them again.
 
-**Open; no code was tried.**
+**Fix.** `deferralSet` keeps the refusals sorted and counted until one of them changes. Past 1 KiB they have a record of their own beside the checkpoint, which is stored only after such a change.
+The checkpoint holds its digest. If damage or a concurrent session has replaced the record, the session reads the feed from its start.
+With 20,000 refusals, the script's edit takes the hub 5.3 ms against 3.5 without them. It took 35.2 against 4.0, on a busy machine.
 
-**Test.** `TestRefusalsAddNoWritesToALaterEdit` is expected to fail. It counts the bytes written, and does not cover the sorting.
+**Cost.** A field in the stored checkpoint. Each acknowledgement still lists the first 256 refusals.
+
+**Tests.** `TestRefusalsAddNoWritesToALaterEdit` and `TestDeferredDocumentsArriveAfterARestart`.

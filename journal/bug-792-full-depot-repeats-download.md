@@ -6,6 +6,10 @@
 
 **Cause.** `receiver.advance` ends the session at `maxDeferred` without a stored checkpoint, and the next session does not wait for space.
 
-**Open; no code was tried.**
+**Fix.** A server already counted a device's refusals past 4 MiB, instead of listing them, and read the feed again later. Every receiver now does so past 131,072 refusals, so the session
+goes on, and waits for space like a smaller one. Once half of the listed documents have passed, or after ten minutes, a new session reads the feed from its start. A client does not propose
+such a checkpoint, so the range digests apply. The script's hub sends 140,005 documents instead of 561,511 in half a minute, and `set_aside_count` is 140,000 instead of 0.
 
-**Test.** None. The fault needs more than 131,072 documents, and that limit is a constant.
+Withholding the acknowledgement until there is space was rejected: the removals and deletions that free space would wait behind it.
+
+**Tests.** `TestFullDepotPastTheDeferralLimitWaitsForSpace`, `TestFullHubPastTheDeferralLimitGetsEveryEditLater` and `TestUnlistedDeferralsOfAClientArriveAfterARestart`, with a limit of 20.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/portmere/coppice/internal/auth/groups"
 	"github.com/portmere/coppice/internal/document"
+	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/store"
 )
 
@@ -117,6 +118,9 @@ func (g Grants) validate() error {
 		}
 		if len(grant.Read)+len(grant.Write) == 0 {
 			return fmt.Errorf("the grant for database %q has no read or write channel", database)
+		}
+		if err := protocol.CheckChannelCount(grant.Read); err != nil && !slices.Contains(grant.Read, AllChannels) {
+			return fmt.Errorf("the read grant for database %q: %w", database, err)
 		}
 		for _, channel := range slices.Concat(grant.Read, grant.Write) {
 			if err := document.ValidateChannel(channel); err != nil {

@@ -17,6 +17,7 @@ const uploadSyncBytes = 8 << 20
 
 // Upload receives a blob of known digest and length, and can be resumed after a
 // disconnection or a crash. Only the methods in takeover.go, and Offset, are safe for concurrent use.
+// It holds a file descriptor only during a call, so a sender that is slow or has many uploads costs none.
 type Upload struct {
 	// OnVerified, if set, runs in Commit once the content matches its digest, before the blob is published.
 	OnVerified func()
@@ -46,17 +47,37 @@ func (s *Store) ResumePartial(partial Partial) (*Upload, error) {
 	}
 	upload := &Upload{partial: partial, released: notify.NewLatch(), semaphore: make(chan struct{}, 1)}
 	defer upload.lock()()
-	file, err := s.openIncoming(partial.getName(), upload, func(path string) (vfs.File, error) { return s.fs.OpenReadWrite(path, writeCategory) })
+	file, err := s.openIncoming(partial.getName(), upload, s.openPartialFile)
 	if err != nil {
 		upload.released.Set(err)
 		return nil, fmt.Errorf("upload blob %x: %w", partial.SHA256, err)
 	}
 	upload.file, upload.writer = file, chunkWriter{file: file}
-	if err := upload.skipValidChunks(); err != nil {
-		return nil, fmt.Errorf("upload blob %x: %w", partial.SHA256, errors.Join(err, upload.closeFile()))
+	if err := errors.Join(upload.skipValidChunks(), file.Close()); err != nil {
+		upload.endUpload()
+		return nil, fmt.Errorf("upload blob %x: %w", partial.SHA256, err)
 	}
 	upload.recordProgress()
 	return upload, nil
+}
+
+func (s *Store) openPartialFile(path string) (vfs.File, error) {
+	return s.fs.OpenReadWrite(path, writeCategory)
+}
+
+func (u *Upload) openFile() (err error) {
+	u.file.File, err = u.file.store.openPartialFile(u.file.path)
+	return err
+}
+
+// useFile opens the file for operation, unless u has failed. It sets u.err.
+func (u *Upload) useFile(operation func() error) {
+	if u.err == nil {
+		u.err = u.openFile()
+	}
+	if u.err == nil {
+		u.err = errors.Join(operation(), u.file.Close())
+	}
 }
 
 func (u *Upload) lock() (unlock func()) {
@@ -113,28 +134,29 @@ func (u *Upload) Write(content []byte) (int, error) {
 	if u.err == nil && int64(len(content)) > u.partial.Length-u.Offset() {
 		return 0, fmt.Errorf("upload blob %x: %w: content exceeds the declared length %d", u.partial.SHA256, ErrTooLarge, u.partial.Length)
 	}
-	if u.err == nil {
-		_, u.err = u.writer.Write(content)
-	}
-	if u.err == nil {
-		u.err = u.writer.flush()
-		u.recordProgress()
-	}
-	if u.err == nil && u.Offset()-u.syncedOffset >= uploadSyncBytes {
-		u.err = u.syncProgress()
-	}
+	u.useFile(func() error { return u.appendContent(content) })
 	if u.err != nil {
 		return 0, fmt.Errorf("upload blob %x: %w", u.partial.SHA256, u.err)
 	}
 	return len(content), nil
 }
 
+func (u *Upload) appendContent(content []byte) error {
+	if _, err := u.writer.Write(content); err != nil {
+		return err
+	}
+	err := u.writer.flush()
+	u.recordProgress()
+	if err == nil && u.Offset()-u.syncedOffset >= uploadSyncBytes {
+		return u.syncProgress()
+	}
+	return err
+}
+
 // Sync makes the content received so far survive a power loss.
 func (u *Upload) Sync() error {
 	defer u.lock()()
-	if u.err == nil {
-		u.err = u.syncProgress()
-	}
+	u.useFile(u.syncProgress)
 	return u.err
 }
 
@@ -154,6 +176,9 @@ func (u *Upload) Commit() (release func(), err error) {
 	}
 	// After a failed sync the cached pages prove nothing about the disk, so only a failure of the object store keeps the file.
 	defer func() { u.releaseFile(errors.Is(err, ErrUnavailable)) }()
+	if err := u.openFile(); err != nil {
+		return nil, fmt.Errorf("commit blob %x: %w", u.partial.SHA256, err)
+	}
 	if err := u.finishFile(); err != nil {
 		return nil, fmt.Errorf("commit blob %x: %w", u.partial.SHA256, errors.Join(err, u.file.Close()))
 	}
@@ -203,20 +228,19 @@ func (u *Upload) syncAndClose() error {
 	}
 	var err error
 	if u.err == nil {
-		u.err = u.syncProgress()
+		u.useFile(u.syncProgress)
 		err = u.err
 	}
-	return errors.Join(err, u.closeFile())
+	u.endUpload()
+	return err
 }
 
-// closeFile ends the upload. After a write error it removes the partial file,
-// whose content on disk is unknown; on a full disk that also returns the space.
-func (u *Upload) closeFile() error {
-	err := u.file.Close()
+// endUpload removes the partial file after a write error, because its content
+// on disk is unknown; on a full disk that also returns the space.
+func (u *Upload) endUpload() {
 	u.setRemainingBytes(0)
 	u.releaseFile(u.err == nil)
 	u.isClosed, u.err = true, fs.ErrClosed
-	return err
 }
 
 func (u *Upload) releaseFile(isKept bool) {

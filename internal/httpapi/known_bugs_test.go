@@ -178,7 +178,6 @@ func TestOneShotReplicationOutlastsItsClientConnection(t *testing.T) {
 }
 
 func TestGrantPastTheProtocolLimitIsRefusedOrSyncs(t *testing.T) {
-	knownbug.ExpectFailure(t, 788, "list of 16385 elements")
 	hub, tablet := startTestServer(t), startTestServer(t)
 	hub.put("/db/order", `{"channels":["c0"]}`)
 	channels := make([]string, protocol.MaxChannels+1)

@@ -10,7 +10,6 @@ import (
 
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/node/adhoc"
-	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
@@ -102,7 +101,6 @@ func TestContinuousReplicationResumesAfterItsLocalDatabaseIsRecreated(t *testing
 }
 
 func TestPausedTabletDownloadsEachWaitingDocumentOnce(t *testing.T) {
-	knownbug.ExpectFailure(t, 789, "bytes for unchanged documents")
 	const documentCount, bodyBytes = 8, 4000
 	runResumeTest(t, func(f *resumeFixture) {
 		f.tablet.SetAttachmentsPaused(true)
@@ -119,8 +117,7 @@ func TestPausedTabletDownloadsEachWaitingDocumentOnce(t *testing.T) {
 }
 
 func TestUploadOfManyAttachmentsKeepsFewFilesOpen(t *testing.T) {
-	knownbug.ExpectFailure(t, 790, "partial files open for one tablet")
-	const documentCount, maxExpectedCount = 40, protocol.StreamCount
+	const documentCount, maxExpectedCount = 40, 1
 	runResumeTest(t, func(f *resumeFixture) {
 		disk := &meteredFS{FS: f.hub.disk, suffix: ".partial"}
 		f.hub.reopen(disk, "")
@@ -135,7 +132,6 @@ func TestUploadOfManyAttachmentsKeepsFewFilesOpen(t *testing.T) {
 }
 
 func TestRefusalsAddNoWritesToALaterEdit(t *testing.T) {
-	knownbug.ExpectFailure(t, 791, "bytes for one edit after")
 	const refusalCount, maxExpectedBytes = 60, 4000
 	runResumeTest(t, func(f *resumeFixture) {
 		disk := &meteredFS{FS: f.hub.disk, suffix: ".log"}

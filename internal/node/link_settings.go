@@ -14,6 +14,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/store"
 )
@@ -70,6 +71,7 @@ func (l Link) normalize() (Link, error) {
 	l.Upstreams, l.Peers = append([]string(nil), l.Upstreams...), append([]string(nil), l.Peers...)
 	var problem error
 	l.Channels, problem = auth.NormalizeChannels(l.Channels)
+	problem = cmp.Or(problem, protocol.CheckChannelCount(l.Channels))
 	for _, serverURL := range slices.Concat(l.Upstreams, l.Peers) {
 		if address, err := remote.ParseURL(serverURL); err != nil {
 			problem = err

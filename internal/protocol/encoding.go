@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"fmt"
+	"slices"
 )
 
 // Limits on the number of elements in a message. They bound what decoding allocates.
@@ -283,7 +284,7 @@ func (m *Checkpoint) transcode(c *codec) {
 	c.transcodeVarint(&m.HighWatermark)
 	transcodeList(c, &m.Cursors, MaxChannels, transcodeCursor)
 	transcodeList(c, &m.Deferred, MaxDeferred, transcodeDeferred)
-	hasBounds := m.UnlistedRefusalCount > 0 || m.ExpiryDay > 0
+	hasBounds := m.UnlistedRefusalCount > 0 || m.ExpiryDay > 0 || m.RefusalDigest != 0
 	hasDelivery := m.FeedEnd > 0 || len(m.Delivered) > 0 || hasBounds
 	if c.hasTrailer(len(m.StagedStates) > 0 || m.RetryPosition != "" || hasDelivery) {
 		transcodeList(c, &m.StagedStates, MaxDeferred, func(c *codec, state *Offer) {
@@ -301,9 +302,23 @@ func (m *Checkpoint) transcode(c *codec) {
 		c.transcodeVarint(&m.UnlistedRefusalCount)
 		c.transcodeVarint(&m.ExpiryDay)
 	}
-	if c.hasTrailer(m.UnlistedPendingCount > 0) {
+	if c.hasTrailer(m.UnlistedPendingCount > 0 || m.RefusalDigest != 0) {
 		c.transcodeVarint(&m.UnlistedPendingCount)
 	}
+	if c.hasTrailer(m.RefusalDigest != 0) {
+		c.transcodeFixed64(&m.RefusalDigest)
+	}
+}
+
+// CheckChannelCount returns an error if a message has no room for the distinct names in channels.
+func CheckChannelCount(channels []string) error {
+	if len(channels) <= MaxChannels {
+		return nil
+	}
+	if count := len(slices.Compact(slices.Sorted(slices.Values(channels)))); count > MaxChannels {
+		return fmt.Errorf("%d channels exceed the limit of %d for a sync", count, MaxChannels)
+	}
+	return nil
 }
 
 // Encode returns the stored form of the checkpoint.

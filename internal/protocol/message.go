@@ -254,4 +254,6 @@ type Checkpoint struct {
 	UnlistedPendingCount uint64
 	// ExpiryDay, unless 0, is when the checkpoint may be deleted, in days since the Unix epoch.
 	ExpiryDay uint64
+	// RefusalDigest, unless 0, is the XXH3 of a second stored Checkpoint, whose Deferred has the documents that are not in transfer.
+	RefusalDigest uint64
 }

@@ -49,11 +49,14 @@ type checkpoint struct {
 	highWatermark uint64
 	// positions is sorted by channel. A gateway has thousands, and moves and stores them after every page.
 	positions []store.Cursor
-	// deferred maps a document ID to the reason why it is not merged.
-	deferred map[string]deferralReason
-	// refusalBytes measures the refusals in deferred. unlistedCount counts further ones before the positions,
+	deferralSet
+	// storedRefusals describes the refusal record that storedValue names.
+	storedRefusals refusalRecord
+	// unlistedCount counts the refusals before the positions that deferred has no room for,
 	// and unlistedPendingCount those of them that were Deferral.IsPending.
-	refusalBytes, unlistedCount, unlistedPendingCount int
+	unlistedCount, unlistedPendingCount int
+	// isRewound tells that the stored positions were discarded, because they pass refusals whose IDs are unknown.
+	isRewound bool
 	// stagedStates maps a document in deferred to the digest of a staged transfer, if merging that
 	// staged transfer completes the document. Any other is requested again afterwards.
 	stagedStates map[string]uint64
@@ -127,7 +130,7 @@ func (c *checkpoint) listPositions(limit int) []protocol.Cursor {
 }
 
 func (s *session) newCheckpoint() *checkpoint {
-	c := &checkpoint{deferred: map[string]deferralReason{}, stagedStates: map[string]uint64{}}
+	c := &checkpoint{deferralSet: newDeferralSet(), stagedStates: map[string]uint64{}}
 	c.prefix = checkpointPrefix + getNamespace(s.options.Handle.Access())
 	if s.local.Subscribed {
 		c.prefix = checkpointPrefix + subscribedNamespace
@@ -156,7 +159,7 @@ func (s *session) loadCheckpoint() (*checkpoint, error) {
 		case protocol.ContainsSequence(s.peer.Epochs, epoch.ID, c.highWatermark):
 			return c, nil
 		default:
-			empty.storedKey, empty.storedValue = c.storedKey, c.storedValue
+			empty.storedKey, empty.storedValue, empty.storedRefusals = c.storedKey, c.storedValue, refusalRecord{digest: c.storedRefusals.digest}
 			return empty, nil
 		}
 	}
@@ -172,10 +175,12 @@ func (s *session) readCheckpoint(epochID uint64) (*checkpoint, error) {
 		return c, err
 	}
 	c.storedKey, c.storedValue = key, value
-	if stored, err := protocol.DecodeCheckpoint(value); err == nil {
+	if stored, decodeError := protocol.DecodeCheckpoint(value); decodeError == nil {
 		c.restore(stored)
+		err = s.readRefusalRecord(c, stored.RefusalDigest)
+		s.rewindToUnlistedRefusals(c)
 	}
-	return c, nil
+	return c, err
 }
 
 func (c *checkpoint) restore(stored *protocol.Checkpoint) {
@@ -205,15 +210,6 @@ func (c *checkpoint) restore(stored *protocol.Checkpoint) {
 
 func formatKey(prefix string, id uint64) string { return fmt.Sprintf("%s%016x", prefix, id) }
 
-func (c *checkpoint) listDeferred(limit int) []protocol.Deferral {
-	ids := slices.Sorted(maps.Keys(c.deferred))
-	var entries []protocol.Deferral
-	for _, id := range ids[:min(len(ids), limit)] {
-		entries = append(entries, protocol.Deferral{ID: id, Reason: c.deferred[id].text, Code: c.deferred[id].code})
-	}
-	return entries
-}
-
 // saveCheckpoint returns once the checkpoint and everything merged before it are durable. The
 // store's log is ordered, so no disk image holds a checkpoint without its data.
 //
@@ -225,10 +221,18 @@ func (c *checkpoint) listDeferred(limit int) []protocol.Deferral {
 func (s *session) saveCheckpoint(c *checkpoint, isFinal bool) error {
 	const intervalPerDocument = time.Millisecond
 	var entries []store.MetadataEntry
-	count := len(c.deferred)
+	count, keepsRefusals := len(c.deferred), s.isRefusalRecordCurrent(c)
+	if keepsRefusals {
+		count = len(c.transferIDs)
+	}
+	refusals := c.storedRefusals
 	isDue := isFinal || count <= protocol.MaxStoredDeferred || time.Since(c.saveTime) >= time.Duration(count)*intervalPerDocument
-	if isDue && count <= maxDeferred {
-		entries, c.saveTime = s.encodeCheckpoint(c), time.Now()
+	if isDue && len(c.transferIDs) <= maxTransfers {
+		var refusalEntries []store.MetadataEntry
+		if !keepsRefusals {
+			refusals, refusalEntries = s.encodeRefusalRecord(c)
+		}
+		entries, c.saveTime = s.encodeCheckpoint(c, refusals.digest, refusalEntries), time.Now()
 		c.isChanged = c.isChanged && len(entries) > 0
 	}
 	put := s.database.PutMetadata
@@ -249,13 +253,16 @@ func (s *session) saveCheckpoint(c *checkpoint, isFinal bool) error {
 	if c.isChanged {
 		s.hasAdvanced.Store(true)
 	}
-	c.storedKey, c.storedValue, c.isChanged = entries[0].Key, entries[0].Value, false
+	c.storedKey, c.storedValue, c.storedRefusals, c.isChanged = entries[0].Key, entries[0].Value, refusals, false
 	return nil
 }
 
-// encodeCheckpoint returns the entries that bring the store up to date, the checkpoint's own first.
-func (s *session) encodeCheckpoint(c *checkpoint) []store.MetadataEntry {
-	record := protocol.Checkpoint{HighWatermark: c.highWatermark, Deferred: c.listDeferred(maxDeferred), FeedEnd: c.delivery.feedEnd}
+// encodeCheckpoint returns the entries that bring the store up to date, the checkpoint's own first. They include refusalEntries.
+func (s *session) encodeCheckpoint(c *checkpoint, refusalDigest uint64, refusalEntries []store.MetadataEntry) []store.MetadataEntry {
+	record := protocol.Checkpoint{HighWatermark: c.highWatermark, Deferred: c.listTransfers(), FeedEnd: c.delivery.feedEnd, RefusalDigest: refusalDigest}
+	if refusalDigest == 0 {
+		record.Deferred = mergeDeferrals(record.Deferred, c.listRefusals(), len(c.deferred))
+	}
 	for _, entry := range record.Deferred {
 		record.Delivered = append(record.Delivered, c.delivery.pending[entry.ID])
 	}
@@ -269,12 +276,12 @@ func (s *session) encodeCheckpoint(c *checkpoint) []store.MetadataEntry {
 	epoch := s.peer.GetCurrentEpochID()
 	key, value := formatKey(c.prefix, epoch), record.Encode()
 	sourceEntries := s.proposal.listChangedEntries()
-	if key == c.storedKey && bytes.Equal(value, c.storedValue) && len(sourceEntries) == 0 {
+	if key == c.storedKey && bytes.Equal(value, c.storedValue) && len(sourceEntries)+len(refusalEntries) == 0 {
 		return nil
 	}
-	entries := append([]store.MetadataEntry{{Key: key, Value: value}}, sourceEntries...)
+	entries := slices.Concat([]store.MetadataEntry{{Key: key, Value: value}}, sourceEntries, refusalEntries)
 	if c.storedKey != "" && c.storedKey != key {
-		entries = append(entries, store.MetadataEntry{Key: c.storedKey})
+		entries = append(entries, store.MetadataEntry{Key: c.storedKey}, store.MetadataEntry{Key: c.storedKey + refusalRecordSuffix})
 	}
 	if s.peer.ReplicaID != 0 && c.highWatermark > 0 {
 		observed := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, epoch), c.highWatermark)

@@ -17,7 +17,8 @@ func TestRepeatedTransferOfARefusedDocumentIsNoLaterChange(t *testing.T) {
 	if !progress.hasOnlyLaterChanges() || checkComplete(Result{Progress: progress}) == nil {
 		t.Fatal("expected a sync that ends as incomplete after three deliveries with a refusal")
 	}
-	receiver := &checkpoint{deferred: map[string]deferralReason{"refused": {code: protocol.ReasonRefused}}}
+	receiver := &checkpoint{deferralSet: newDeferralSet()}
+	receiver.setDeferral("refused", deferralReason{code: protocol.ReasonRefused})
 	receiver.delivery.feedEnd = 3
 	receiver.markPending("refused")
 	d.recordDelivery(&d.push, &progress.Push, &protocol.Delivery{Through: receiver.delivery.getThrough()})

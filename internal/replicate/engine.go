@@ -46,6 +46,8 @@ type Tuning struct {
 	ReconcileThreshold int
 	// QueuedDownloads is the number of unfinished downloads above which a receiver takes no more offers.
 	QueuedDownloads int
+	// ListedRefusals is the number of refused documents whose IDs a receiver keeps. It is at most protocol.MaxDeferred.
+	ListedRefusals int
 	// AbridgedEntries is the size of a scan from which its entries omit paths and IDs.
 	AbridgedEntries int
 	// InlineListBytes is the size of channel lists above which a resumed Hello has their digest.
@@ -95,6 +97,9 @@ func NewEngine(tuning Tuning) *Engine {
 	}
 	if tuning.ReconcileThreshold <= 0 {
 		tuning.ReconcileThreshold = defaultReconcileThreshold
+	}
+	if tuning.ListedRefusals <= 0 {
+		tuning.ListedRefusals = maxDeferred
 	}
 	if tuning.QueuedDownloads <= 0 {
 		tuning.QueuedDownloads = defaultQueuedDownloads

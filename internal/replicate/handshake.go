@@ -165,6 +165,9 @@ func (s *session) answerHello(ctx context.Context, proposal *protocol.Proposal) 
 	local.Sends, local.Receives = peer.Receives, peer.Sends
 	local.Continuous, local.Peer = peer.Continuous, peer.Peer
 	local.SentChannels = restrictChannels(peer.RequestedChannels, s.options.Handle.Access())
+	if err := protocol.CheckChannelCount(local.SentChannels); err != nil {
+		return &RefusalError{Code: protocol.CloseFailure, Reason: fmt.Sprintf("the credential and its groups grant too many channels: %v", err)}
+	}
 	if peer.Role == local.Role {
 		local.Coverage = s.options.Coverage
 	}

@@ -112,7 +112,7 @@ func (s *session) proposeSource(p *proposal, source protocol.Source) error {
 		// The server's grants decide the channels, so no position may stand for unlisted ones.
 		position.Cursors = c.listPositions(len(c.positions))
 	}
-	if c.highWatermark > 0 && len(position.Cursors) <= maxProposedCursors {
+	if c.highWatermark > 0 && !c.isRewound && len(position.Cursors) <= maxProposedCursors {
 		p.message.Positions, p.checkpoints = append(p.message.Positions, position), append(p.checkpoints, c)
 	}
 	return nil

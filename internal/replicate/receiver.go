@@ -14,6 +14,8 @@ import (
 const (
 	// maxDeferred bounds the memory of a session whose documents are all refused.
 	maxDeferred = protocol.MaxDeferred
+	// maxTransfers bounds the documents in transfer, so that a checkpoint has room for them and its inline refusals.
+	maxTransfers = maxDeferred - maxInlineRefusalBytes
 	// countRefreshInterval bounds the age of the peer's count of pending edits while downloads finish.
 	countRefreshInterval = 3 * time.Second
 )
@@ -290,8 +292,8 @@ func (r *receiver) advance(ctx context.Context) error {
 		hasWork = len(r.fetches.fetchedDownloads) > 0 || len(r.requests.pending) < requestCount
 	}
 	r.publishCounts()
-	if len(r.checkpoint.deferred) > maxDeferred {
-		return fmt.Errorf("%w: more than %d documents are deferred", store.ErrLimitExceeded, maxDeferred)
+	if len(r.checkpoint.transferIDs) > maxTransfers {
+		return fmt.Errorf("%w: more than %d documents are in transfer", store.ErrLimitExceeded, maxTransfers)
 	}
 	if r.isUnlistedRetryDue() {
 		return errUnlistedRefusals

@@ -22,6 +22,8 @@ type acknowledger struct {
 	deliveredThrough uint64
 	// sentRefusals is the last list that exceeded protocol.MaxReportedDeferred.
 	sentRefusals []protocol.Deferral
+	// comparedVersion is the deferralSet.version that was last compared with it.
+	comparedVersion uint64
 	// On reportTimer a server repeats sent, until the hubs hold what it acknowledged.
 	reportTimer <-chan time.Time
 	reportDelay time.Duration
@@ -39,7 +41,8 @@ type acknowledger struct {
 func (a *acknowledger) listChangedRefusals(isSettled bool) []protocol.Deferral {
 	if len(a.checkpoint.deferred) <= protocol.MaxReportedDeferred {
 		a.sentRefusals = nil
-	} else if isSettled && !a.isResumed {
+	} else if isSettled && !a.isResumed && a.comparedVersion != a.checkpoint.version {
+		a.comparedVersion = a.checkpoint.version
 		if entries := protocol.TruncateRefusals(a.checkpoint.listDeferred(a.peer.GetRefusalLimit())); !slices.Equal(entries, a.sentRefusals) {
 			a.sentRefusals = entries
 			return entries

@@ -116,7 +116,6 @@ func (c *checkpointer) load() (push *protocol.PushRequest, err error) {
 	if c.checkpoint, push, err = c.selectCheckpoint(); err != nil {
 		return nil, err
 	}
-	c.rewindToUnlistedRefusals()
 	c.cursors = buildCursors(c.peer.SentChannels, c.indexPositions())
 	for _, cursor := range c.cursors {
 		// A channel that is new to the session has not reached the stored end of the feed.

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// defaultQueuedDownloads leaves half of maxDeferred to refusals.
+	// defaultQueuedDownloads leaves room below maxTransfers for the pages that arrive unasked.
 	defaultQueuedDownloads = maxDeferred / 2
 	// maxQueuedStateBytes keeps the store from evicting the staged states of queued downloads.
 	maxQueuedStateBytes = store.MaxStagedBytes / 2

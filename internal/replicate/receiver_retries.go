@@ -27,6 +27,8 @@ const (
 	maxRetryDelay = time.Minute
 	// retryDelayPerDocument keeps large rounds a small share of the session's work.
 	retryDelayPerDocument = 2 * time.Millisecond
+	// pausedRetryInterval separates the requests for a document whose sender has paused attachments.
+	pausedRetryInterval = 10 * time.Minute
 
 	// maxAttempts bounds the requests for one document in one round.
 	maxAttempts = 16
@@ -65,6 +67,9 @@ type retryQueue struct {
 	// probeTime and probeDelay belong to probeRemovals.
 	probeTime  time.Time
 	probeDelay time.Duration
+	// pausedIDs holds the documents that this session has deferred for a pause of attachments since pauseTime.
+	pausedIDs map[string]bool
+	pauseTime time.Time
 
 	timer      <-chan time.Time
 	retryTime  time.Time
@@ -88,7 +93,7 @@ func (q *retryQueue) resumeRound() (unrestoredIDs []string, _ error) {
 		c.retryPosition = ""
 	}
 	q.roundPrefix, q.listsRefetches = deferredPrefix, q.hasUpstreamPeer()
-	for _, entry := range ConvertDeferred(c.listDeferred(maxDeferred)) {
+	for _, entry := range ConvertDeferred(c.listDeferred(len(c.deferred))) {
 		if !entry.IsInTransfer() {
 			if deferredPrefix+entry.ID > c.retryPosition {
 				q.roundIDs = append(q.roundIDs, entry.ID)
@@ -143,10 +148,35 @@ func (q *retryQueue) startRound(isBusy bool, isDownloading func(id string) bool)
 	}
 	q.refetchUnansweredRequests()
 	q.probeRemovals()
-	q.roundIDs = slices.DeleteFunc(slices.Sorted(maps.Keys(q.checkpoint.deferred)), func(id string) bool { return isDownloading(id) || q.isWaitingForSpace(id) })
+	q.roundIDs = nil
+	if time.Since(q.pauseTime) >= pausedRetryInterval {
+		q.pausedIDs = nil
+	}
+	for _, entry := range q.checkpoint.listDeferred(len(q.checkpoint.deferred)) {
+		if !isDownloading(entry.ID) && !q.isWaitingForSpace(entry.ID) && !q.isWaitingForResume(entry) {
+			q.roundIDs = append(q.roundIDs, entry.ID)
+		}
+	}
 	maps.DeleteFunc(q.attempts, func(id string, _ attempt) bool { return !isDownloading(id) })
 	q.listsRefetches, q.refetchPosition, q.roundSize = q.hasUpstreamPeer(), "", len(q.roundIDs)
 	q.roundPrefix, q.isRoundResumed, q.checkpoint.retryPosition = deferredPrefix, false, ""
+}
+
+// isWaitingForResume keeps a document out of the rounds during a pause of attachments, whose end starts a new session.
+// While only the peer is paused, the content can also arrive from another node, so pausedIDs expires.
+func (q *retryQueue) isWaitingForResume(entry protocol.Deferral) bool {
+	return entry.Code == protocol.ReasonAttachmentsPaused && (q.areAttachmentsPaused() || q.pausedIDs[entry.ID])
+}
+
+// recordPause follows each refusal of id.
+func (q *retryQueue) recordPause(id string) {
+	if q.checkpoint.deferred[id].code != protocol.ReasonAttachmentsPaused {
+		return
+	}
+	if q.pausedIDs == nil {
+		q.pausedIDs, q.pauseTime = make(map[string]bool), time.Now()
+	}
+	q.pausedIDs[strings.Clone(id)] = true
 }
 
 // refetchUnansweredRequests precedes a round. A failure, such as a full disk, leaves the documents to the next one.
@@ -272,4 +302,5 @@ func (q *retryQueue) refuseDocument(id string, err error) {
 	q.checkpoint.delivery.removePending(id)
 	q.checkpoint.doneCount++
 	q.limitRefusals(id)
+	q.recordPause(id)
 }

@@ -1,6 +1,7 @@
 package adhoc
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -19,6 +20,7 @@ import (
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/node/tasks"
 	"github.com/portmere/coppice/internal/notify"
+	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/remote"
 )
 
@@ -124,7 +126,8 @@ func (m *Manager) Run(ctx context.Context, request Request) (tasks.Result, error
 		return tasks.Result{}, fmt.Errorf("%w: channels must list at least one channel", ErrInvalidRequest)
 	}
 	var err error
-	if request.Channels, err = auth.NormalizeChannels(request.Channels); err != nil {
+	request.Channels, err = auth.NormalizeChannels(request.Channels)
+	if err = cmp.Or(err, protocol.CheckChannelCount(request.Channels)); err != nil {
 		return tasks.Result{}, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
 	if err := m.options.Supervisor.BeginTask(); err != nil {
