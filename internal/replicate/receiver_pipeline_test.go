@@ -19,12 +19,12 @@ import (
 // pipelineFixture is the receiver of a one-shot server session. Nothing but the test runs it.
 type pipelineFixture struct {
 	*receiver
-	t      *testing.T
+	t      testing.TB
 	disk   *vfs.MemFS
 	source *store.Handle
 }
 
-func openStore(t *testing.T, disk vfs.FS) *store.Store {
+func openStore(t testing.TB, disk vfs.FS) *store.Store {
 	opened, err := store.Open(store.Options{Directory: "/data", FS: disk})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, opened.Close()) })
@@ -32,8 +32,12 @@ func openStore(t *testing.T, disk vfs.FS) *store.Store {
 }
 
 // offerPages returns a receiver that has requested each of ids in a page of its own.
-func offerPages(t *testing.T, ids ...string) *pipelineFixture {
-	f := &pipelineFixture{t: t, disk: vfs.NewCrashableMem()}
+func offerPages(t testing.TB, ids ...string) *pipelineFixture {
+	return offerPagesOnDisk(t, vfs.NewCrashableMem(), ids...)
+}
+
+func offerPagesOnDisk(t testing.TB, disk *vfs.MemFS, ids ...string) *pipelineFixture {
+	f := &pipelineFixture{t: t, disk: disk}
 	opened := openStore(t, f.disk)
 	createDatabase := func(name string) *store.Handle {
 		database, err := opened.CreateDatabase(name)
