@@ -12,4 +12,4 @@ With 20,000 refusals, the script's edit takes the hub 5.3 ms against 3.5 without
 
 **Cost.** A field in the stored checkpoint. Each acknowledgement still lists the first 256 refusals.
 
-**Tests.** `TestRefusalsAddNoWritesToALaterEdit` and `TestDeferredDocumentsArriveAfterARestart`.
+**Tests.** `TestRefusalsAddNoWritesToALaterEdit` and `TestDeferredDocumentsArriveAfterARestart`. `BenchmarkScalingOfAcknowledgementsBesideRefusals` covers the sorting.
