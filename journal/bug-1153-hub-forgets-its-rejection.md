@@ -14,4 +14,4 @@ Both then block themselves, and answer 503 instead of 401. The rejection was rem
 **Test.** The last scenario of `internal/node/readiness/testdata/credentials.txt`.
 
 **Left.** After the fix the test failed twice in 500 runs beside a CI run. Once an issue conflicted with a record that a resumed link had written; the test now issues all tokens first.
-Once the second hub answered 401 instead of 503. **That run was not traced,** and later runs did not repeat it. Probably its peers had blocked themselves before either rejected it, so that it counted as cut off.
+Once the second hub answered 401 instead of 503, which was [bug 1171](bug-1171-revoked-hub-beside-blocked-peers.md).

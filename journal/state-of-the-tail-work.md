@@ -21,7 +21,7 @@ A deeper level 0 (947ef5fe) saved 8% of an edit's processor time. It was left ou
 | 528c0357 | Failed | In the set-up of a sharded storm, the roaming tablet got an intermediate revision of the load from the second gateway. The harness compared the two gateways first, so both could lag and agree, and only the first was then compared with the hubs. It now compares the hubs first. That cause is from reading: 37 further set-ups did not repeat it |
 
 [overloaded-fault-test.md](overloaded-fault-test.md) has the cause of the last refusal, and [intermittent-test-failures.md](intermittent-test-failures.md) the other causes that were removed.
-One failure of [a test with three hubs](bug-1153-hub-forgets-its-rejection.md) remains untraced.
+One further failure of a test with three hubs was [bug 1171](bug-1171-revoked-hub-beside-blocked-peers.md).
 
 ## Testers
 

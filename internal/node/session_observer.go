@@ -285,6 +285,9 @@ func (o *sessionObserver) describeFailure(err error) readiness.Failed {
 		}
 	case isResponse && response.Kind == "service_unavailable":
 		failure.Cause, failure.Reason = readiness.CauseUnavailable, "a server cannot authenticate this node yet"
+		if err := o.link.checkOwnCredential(); err != nil { // The server would reject it, if it could.
+			failure.Cause, failure.Reason = readiness.CauseDenied, err.Error()
+		}
 	case o.isPeer && replicate.IsSelfSync(err):
 		failure.Cause = readiness.CauseSelf
 	case replicate.IsNotReady(err):
@@ -298,6 +301,15 @@ func (o *sessionObserver) describeFailure(err error) readiness.Failed {
 		failure.Cause = readiness.CauseReset
 	}
 	return failure
+}
+
+// checkOwnCredential fails if l is the link of authDatabase, whose records are complete and have revoked the token of l.
+func (l *link) checkOwnCredential() error {
+	credential, isToken := auth.ParseServerCredential(auth.FormatServerCredential(l.getToken()))
+	if !isToken || l.settings.Database != authDatabase || l.gate.verdict.Load().LacksCredentialRecords {
+		return nil
+	}
+	return credential.CheckNotRevoked(l.database)
 }
 
 func isConnectionReset(err error) bool {

@@ -46,6 +46,20 @@ func TestTwoHubsDoNotIgnoreAThirdThatHasRevokedTheirKey(t *testing.T) {
 	})
 }
 
+// Bug 1171. The other two are blocked when the last hub returns, so they answer 503 instead of rejecting it.
+func TestHubWithARevokedKeyIsBlockedBesideBlockedPeers(t *testing.T) {
+	runAuthScenario(t, 3, func(t *testing.T, f *authFleet, _ *authServer) {
+		credential, _ := auth.ParseServerCredential(auth.FormatServerCredential(f.fleetToken))
+		time.Sleep(quietTime)
+		f.hubs[1].process.node.SetOnline(false)
+		require.NoError(t, f.hubs[0].process.authenticator.RevokeKey(credential.KeyID))
+		time.Sleep(quietTime)
+		f.hubs[1].process.node.SetOnline(true)
+		time.Sleep(quietTime)
+		f.hubs[1].requireReply(t, f.fleetToken, "GET /orders", http.StatusServiceUnavailable, "was revoked")
+	})
+}
+
 func TestRevokedHubDoesNotStopTheOtherTwo(t *testing.T) {
 	runAuthScenario(t, 3, func(t *testing.T, f *authFleet, depot *authServer) {
 		depot.losePower()
