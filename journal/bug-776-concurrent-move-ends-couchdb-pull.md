@@ -6,6 +6,8 @@
 
 **Cause.** `recordListedLeaves` omits a sole leaf, on the assumption that a reassignment supersedes it. A concurrent one is its sibling.
 
-**Open; no code was tried.**
+**Fix.** The feed records every row for CouchDB's replicator; see [bug 775](bug-775-removal-at-depot-ends-couchdb-pull.md). The former crew can fetch only a leaf that was listed to it, and no later body.
 
-**Test.** `TestCouchDBReplicatorCanFetchASoleLeafAfterAConcurrentMove` is expected to fail.
+The feed of a sharded database recorded no leaf at all, because its requests to the shards lacked the caller's `User-Agent`. They now carry it.
+
+**Tests.** `TestCouchDBReplicatorCanFetchASoleLeafAfterAConcurrentMove`, `TestCouchDBReplicatorCanFetchAListedLeafFromEveryShard`. Both scripts pass with CouchDB 3.3.1.

@@ -6,6 +6,6 @@
 
 **Cause.** `sendBatch` makes damaged or missing content the failure of one revision, but not `blob.ErrUnavailable` or `store.ErrNotDownloaded`.
 
-**Open; no code was tried.**
+**Fix.** Both errors now fail only that revision. The result names it, and the next call or a continuous replication retries it.
 
-**Test.** `TestPushContinuesAfterAnAttachmentInAnUnavailableBucket` is expected to fail.
+**Test.** `TestPushContinuesAfterAnAttachmentInAnUnavailableBucket`. The script passes with CouchDB 3.3.1, which gets all 6,000 orders.

@@ -42,6 +42,9 @@ because the result must not depend on whether the document was new.
 It is a pending record with `AwaitsDocument`, outside the quarantine and its quota, which is judged when the document arrives. It expires after 30 days or 1,000 later ones of its sender.
 Storing 1,010 took 0.8 s on an in-memory file system. A disconnected depot still counts them against the quota, because it cannot tell them from a former crew's deletion.
 
+A later lead said that such a tombstone is refused. It is not: PouchDB 9.0.0 pushed one with and one without `channels` to a hub and to a depot, and then created the id again.
+It reported no failure, the other hub got the new document, and the quarantine stayed empty.
+
 **A revision that the server already has is acknowledged** if the document came from a stock peer with unseen ancestors. Otherwise each PouchDB device would get
 a `forbidden` row for every old tombstone after a migration. That confirms a guessed revision id of such a document, as 0.4.0 did.
 

@@ -114,7 +114,7 @@ func Open(fs vfs.FS, directory string, ledger Ledger) (*Store, error) {
 func (s *Store) Close(cause error) { s.fs.close(cause) }
 
 // Put stores the content of source durably and pins it until release is called.
-// It replaces an existing copy, which repairs a damaged one.
+// It replaces an existing copy, which repairs a damaged one. With ErrUnavailable, info is zero only if source is unread.
 func (s *Store) Put(source io.Reader) (info Info, release func(), err error) {
 	if err := s.bucket.CheckAvailable(); err != nil {
 		return Info{}, nil, fmt.Errorf("store blob: %w", err)
@@ -130,15 +130,23 @@ func (s *Store) Put(source io.Reader) (info Info, release func(), err error) {
 		_ = file.Close() // the content is discarded
 	}
 	if err != nil {
-		return Info{}, nil, fmt.Errorf("store blob: %w", err)
+		return info, nil, fmt.Errorf("store blob: %w", err)
 	}
 	return info, release, nil
 }
 
 func writeContent(file vfs.File, source io.Reader) (info Info, err error) {
 	writer := &chunkWriter{file: file}
+	if info, err = HashContent(io.TeeReader(source, writer)); err != nil {
+		return Info{}, err
+	}
+	return info, writer.finish(info.SHA256)
+}
+
+// HashContent reads source to its end, and returns its digests and length.
+func HashContent(source io.Reader) (info Info, err error) {
 	shaHash, md5Hash := sha256.New(), &backgroundHash{hash: md5.New()}
-	info.Length, err = io.Copy(io.MultiWriter(shaHash, md5Hash, writer), io.LimitReader(source, MaxLength+1))
+	info.Length, err = io.Copy(io.MultiWriter(shaHash, md5Hash), io.LimitReader(source, MaxLength+1))
 	if err != nil {
 		return Info{}, err
 	}
@@ -147,7 +155,7 @@ func writeContent(file vfs.File, source io.Reader) (info Info, err error) {
 	}
 	shaHash.Sum(info.SHA256[:0])
 	md5Hash.appendSum(info.MD5[:0])
-	return info, writer.finish(info.SHA256)
+	return info, nil
 }
 
 // Pin reports whether the blob is present and, if so, protects it from Remove

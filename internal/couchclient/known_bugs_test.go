@@ -40,7 +40,6 @@ func (f *fixture) requireOneFailure(expectedWrittenCount int) {
 }
 
 func TestPushContinuesAfterAnAttachmentInAnUnavailableBucket(t *testing.T) {
-	knownbug.ExpectFailure(t, 778, "the object store is unavailable")
 	f, bucket := newFixture(t, true), new(objecttest.Server)
 	hub, err := node.Open(node.Options{Role: node.RoleHub, Store: store.Options{Directory: "/data", FS: vfs.NewMem(), Objects: bucket}})
 	require.NoError(t, err)

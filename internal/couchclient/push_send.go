@@ -57,7 +57,7 @@ func (p *pusher) sendBatch(ctx context.Context, revisions []*outgoingRevision, r
 			result.addWritten(1)
 		case isContentRefusal(err), remote.GetStatusCode(err) == http.StatusForbidden, remote.GetStatusCode(err) == http.StatusUnauthorized,
 			remote.GetStatusCode(err) == http.StatusInternalServerError,
-			errors.Is(err, store.ErrCorruption), errors.Is(err, blob.ErrCorruption), errors.Is(err, store.ErrContentMissing):
+			errors.Is(err, store.ErrCorruption), errors.Is(err, blob.ErrCorruption), errors.Is(err, store.ErrNotDownloaded), errors.Is(err, blob.ErrUnavailable):
 			result.addFailure(revision.id, revision.leaf.ID.String(), err)
 		default:
 			return err

@@ -21,18 +21,19 @@ var (
 )
 
 // StoreContent stores the content of the attachment that input describes, and pins it until release is called.
+// With blob.ErrUnavailable, attachment has no digests only if content is unread.
 func (e Editor) StoreContent(input *document.AttachmentInput, content io.Reader) (attachment revtree.Attachment, release func(), err error) {
 	if err := e.Handle.CheckUploadGrant(); err != nil {
 		return attachment, nil, err
 	}
 	info, release, err := e.Handle.Database().PutBlob(content)
 	if err != nil {
-		return attachment, nil, fmt.Errorf("attachment %q: %w", input.Name, err)
+		err = fmt.Errorf("attachment %q: %w", input.Name, err)
 	}
 	return revtree.Attachment{
 		Name: input.Name, ContentType: input.ContentType, RevisionPosition: input.RevisionPosition,
 		Length: info.Length, SHA256: info.SHA256, MD5: info.MD5,
-	}, release, nil
+	}, release, err
 }
 
 // VerifyDigest compares actual with the digest of input, if that is an MD5 digest.

@@ -2,12 +2,14 @@ package httpapi
 
 import (
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"crypto/md5" //nolint:gosec // CouchDB's attachment digest; blobs are addressed by SHA-256
 	"errors"
 	"io"
 	"strconv"
 
+	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/edit"
 	"github.com/portmere/coppice/internal/revtree"
@@ -28,9 +30,9 @@ func (h *documentWriter) storeAttachments(target *store.Edit, inputs []document.
 		var attachment revtree.Attachment
 		var err error
 		if input.Follows {
-			attachment, err = h.storePart(input, nextPart)
+			attachment, err = h.storePart(target.ID, input, nextPart)
 		} else {
-			attachment, err = h.storeBlob(input, bytes.NewReader(input.Data))
+			attachment, err = h.storeDocumentBlob(target.ID, input, bytes.NewReader(input.Data))
 		}
 		if err != nil {
 			return err
@@ -73,6 +75,7 @@ func newStub(input *document.AttachmentInput) store.AttachmentStub {
 	return store.AttachmentStub{Name: input.Name, MD5: digest, StatedPosition: input.RevisionPosition, StatedLength: input.Length}
 }
 
+// storeBlob returns a complete attachment also with blob.ErrUnavailable, for reuseDocumentBlob.
 func (h *documentWriter) storeBlob(input *document.AttachmentInput, content io.Reader) (revtree.Attachment, error) {
 	if h.handle == nil {
 		_, err := io.Copy(io.Discard, content)
@@ -81,12 +84,33 @@ func (h *documentWriter) storeBlob(input *document.AttachmentInput, content io.R
 	attachment, release, err := h.newEditor().StoreContent(input, content)
 	if err == nil {
 		h.cleanups = append(h.cleanups, release)
+	} else if errors.Is(err, blob.ErrUnavailable) && attachment.SHA256 == [32]byte{} {
+		info, readError := blob.HashContent(content)
+		attachment.Length, attachment.SHA256, attachment.MD5, err = info.Length, info.SHA256, info.MD5, cmp.Or(readError, err)
 	}
 	return attachment, err
 }
 
+// reuseDocumentBlob returns storeError, the error of storeBlob, unless the bucket is unavailable and the document id already has attachment.
+func (h *documentWriter) reuseDocumentBlob(id string, attachment *revtree.Attachment, storeError error) error {
+	if !errors.Is(storeError, blob.ErrUnavailable) {
+		return storeError
+	}
+	release, err := h.handle.PinDocumentBlob(id, attachment.SHA256)
+	if release == nil {
+		return cmp.Or(err, storeError)
+	}
+	h.cleanups = append(h.cleanups, release)
+	return err
+}
+
+func (h *documentWriter) storeDocumentBlob(id string, input *document.AttachmentInput, content io.Reader) (revtree.Attachment, error) {
+	attachment, err := h.storeBlob(input, content)
+	return attachment, h.reuseDocumentBlob(id, &attachment, err)
+}
+
 // storePart stores the next multipart part, decoded, and checks it against the declared length and digest.
-func (h *documentWriter) storePart(input *document.AttachmentInput, nextPart partSource) (attachment revtree.Attachment, err error) {
+func (h *documentWriter) storePart(id string, input *document.AttachmentInput, nextPart partSource) (attachment revtree.Attachment, err error) {
 	if nextPart == nil {
 		return attachment, newBadRequestError("Attachment %q is marked `follows`, but the request is not multipart/related.", input.Name)
 	}
@@ -105,7 +129,7 @@ func (h *documentWriter) storePart(input *document.AttachmentInput, nextPart par
 	default:
 		return attachment, newBadRequestError("%s has encoding %.40q; use gzip or identity.", description, input.Encoding)
 	}
-	attachment, err = h.storeBlob(input, &limitedReader{source: content, limit: document.MaxAttachmentBytes, description: description})
+	attachment, err = h.storeDocumentBlob(id, input, &limitedReader{source: content, limit: document.MaxAttachmentBytes, description: description})
 	if err != nil {
 		return attachment, err
 	}

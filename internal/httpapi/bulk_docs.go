@@ -10,6 +10,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/edit"
 	"github.com/portmere/coppice/internal/revtree"
@@ -53,6 +54,7 @@ type bulkRequest struct {
 	entries              []*bulkEntry
 	newEdits             bool
 	firstParseError      error // fails the request unless new_edits is false, which may follow the documents
+	firstBucketError     error // also fails a request with new_edits=false, but after the other documents are written
 	bodyBytes, itemCount int
 	maxDocumentBytes     int64
 	extractedBytes       int64 // that extractor has left out of entries
@@ -235,6 +237,8 @@ func (b *bulkRequest) addDocument(data jsontext.Value) error {
 		entry.local = new(parsed)
 	} else if err := b.storeAttachments(&entry.edit, parsed.Attachments); errors.Is(err, store.ErrForbidden) {
 		entry.result.Err = err
+	} else if errors.Is(err, blob.ErrUnavailable) {
+		entry.result.Err, b.firstBucketError = err, cmp.Or(b.firstBucketError, err)
 	} else if err != nil {
 		return err
 	}
@@ -284,8 +288,8 @@ func identifyRefusedDocument(data []byte) (id, revision string, isDeleted bool) 
 
 // completeEdits applies new_edits, which may follow the documents.
 func (b *bulkRequest) completeEdits() error {
-	if b.newEdits && b.firstParseError != nil {
-		return b.firstParseError
+	if err := cmp.Or(b.firstParseError, b.firstBucketError); b.newEdits && err != nil {
+		return err
 	}
 	for _, entry := range b.entries {
 		if entry.local != nil || entry.result.Err != nil {
@@ -325,6 +329,9 @@ func (b *bulkRequest) write() error {
 	}
 	b.retryWithoutHistory(written)
 	b.waitForSecondCopy(written)
+	if b.firstBucketError != nil {
+		return b.firstBucketError
+	}
 	// Local documents go last: a checkpoint must not be stored before its data.
 	for _, entry := range b.entries {
 		if entry.local != nil {

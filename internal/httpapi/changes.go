@@ -25,6 +25,7 @@ type changesFeed struct {
 	suffix        string // of the tokens for high watermark
 	complete      bool   // position was the end of the feed
 	rowCount      int
+	readerHash    uint64 // caches computeReaderHash, or is 0
 	// translations were listed before the latest page was read.
 	translations []feedposition.Translation
 	// heartbeatTime is when the client last heard that the feed is alive.

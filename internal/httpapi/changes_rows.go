@@ -184,12 +184,13 @@ func (f *changesFeed) appendEntryRow(entry *store.Entry) {
 	if entry.Departed {
 		f.appendText(`,"changes":[],"removed":true`)
 	} else {
-		f.appendRevisions([]revtree.RevisionID{entry.Winner}, entry.Deleted)
+		f.appendRevisions(entry.ID, []revtree.RevisionID{entry.Winner}, entry.Deleted)
 	}
 	f.endRow(entry.Sequence)
 }
 
-func (f *changesFeed) appendRevisions(revisions []revtree.RevisionID, deleted bool) {
+func (f *changesFeed) appendRevisions(id string, revisions []revtree.RevisionID, deleted bool) {
+	f.recordListedLeaves(id, revisions)
 	f.appendText(`,"changes":[`)
 	for index, revision := range revisions {
 		f.appendSeparator(index)
@@ -224,8 +225,7 @@ func (f *changesFeed) appendDocumentRow(sequence uint64, d *store.Document) erro
 	}
 	f.beginOwnRow(sequence)
 	f.buffer = document.AppendString(f.buffer, d.ID)
-	f.recordListedLeaves(d.ID, leaves)
-	f.appendRevisions(listRevisions(leaves), winner.Deleted)
+	f.appendRevisions(d.ID, listRevisions(leaves), winner.Deleted)
 	if f.options.includeDocuments {
 		f.appendText(`,"doc":`)
 		if err := f.appendDocument(d, winner, &f.options.read); err != nil {

@@ -193,16 +193,18 @@ func (h *documentReader) getOpenRevisions(options readOptions, latest bool) erro
 		return err
 	}
 	if parts, isMultipart := encoder.(*multipartRevisionsEncoder); isMultipart && err != nil && latest && h.isCouchDBReplicator() {
-		if h.hasListedAll(requested) {
+		// A revision may be skipped only if a feed that has listed it lists the document again, once that is readable.
+		// That holds for this server's own listing, and for any server's listing of a superseded revision.
+		maySkip := h.hasListedAll(requested)
+		if maySkip {
 			h.handle = h.handle.Database().WithAccess(store.FullAccess) // The response opens their attachments through it too.
 			if err := appendRequested(false); err != nil && !errors.Is(err, store.ErrNotFound) {
 				return err
 			}
-		}
-		// Only a superseded revision may be skipped: whichever server has listed it also lists the descendant, once that is readable.
-		if isSuperseded, err := h.handle.HasSupersededAll(h.documentID, missing); err != nil {
+		} else if maySkip, err = h.handle.HasSupersededAll(h.documentID, missing); err != nil {
 			return err
-		} else if isSuperseded && len(missing) > 0 {
+		}
+		if maySkip && len(missing) > 0 {
 			parts.appendSkipMarker()
 			missing = nil
 		}

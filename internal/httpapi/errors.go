@@ -159,11 +159,27 @@ func (e *exchange) sendError(err error) {
 	} else if errors.Is(err, store.ErrContentMissing) {
 		header.Set(remote.ErrorCodeHeader, string(remote.CodeContentMissing))
 	}
-	header["Content-Type"] = jsonContentType
 	if failure.status == http.StatusServiceUnavailable {
 		header.Set("Retry-After", "1")
 	}
 	e.resetBuffer()
-	e.buffer = append(appendErrorMembers(append(e.buffer, '{'), failure), "}\n"...)
+	if e.needsTextError(failure.status) {
+		header.Set("Content-Type", "text/plain; charset=utf-8")
+		e.appendText(failure.Error() + "\n")
+	} else {
+		header["Content-Type"] = jsonContentType
+		e.buffer = append(appendErrorMembers(append(e.buffer, '{'), failure), "}\n"...)
+	}
 	_ = e.finish(failure.status) // nothing can report a failure to send an error
+}
+
+// needsTextError reports whether status may be temporary, and the request is a long poll with documents. RxDB ignores the
+// status, and ends its pull for good at a JSON body that is no feed.
+func (e *exchange) needsTextError(status int) bool {
+	isTemporary := status == http.StatusTooManyRequests || status >= http.StatusInternalServerError && status != http.StatusNotImplemented
+	if !isTemporary || e.scope != nil || e.route == nil || e.route.Pattern != "/{db}/_changes" {
+		return false
+	}
+	query := e.request.URL.Query()
+	return query.Get("feed") == "longpoll" && query.Get("include_docs") == "true"
 }

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/base64"
 	"errors"
 	"io"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/portmere/coppice/internal/blob"
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
@@ -32,7 +34,7 @@ type inlineKey struct {
 	name          string
 }
 
-// A streamedContent has only the digests and the length of its attachment, or store.ErrForbidden.
+// A streamedContent has only the digests and the length of its attachment. err is nil, store.ErrForbidden or blob.ErrUnavailable.
 type streamedContent struct {
 	attachment revtree.Attachment
 	err        error
@@ -129,7 +131,7 @@ func (x *inlineExtractor) extractData() error {
 	attachment, storeError := x.writer.storeBlob(&document.AttachmentInput{Name: string(name)}, content)
 	if errors.Is(storeError, store.ErrForbidden) {
 		_, err = io.Copy(io.Discard, content)
-	} else {
+	} else if !errors.Is(storeError, blob.ErrUnavailable) {
 		err = storeError
 	}
 	x.extractedBytes[x.documentIndex] += text.consumedBytes
@@ -149,7 +151,7 @@ func (x *inlineExtractor) takeStreamed(documentIndex int, target *store.Edit, in
 		}
 		attachment := content.attachment
 		attachment.ContentType, attachment.RevisionPosition = input.ContentType, input.RevisionPosition
-		target.Attachments, err = append(target.Attachments, attachment), errors.Join(err, content.err)
+		target.Attachments, err = append(target.Attachments, attachment), cmp.Or(err, x.writer.reuseDocumentBlob(target.ID, &attachment, content.err))
 	}
 	return others, err
 }

@@ -52,7 +52,6 @@ func (s *testServer) requireFetchable(id, revision string) {
 }
 
 func TestCouchDBReplicatorContinuesAfterARemovalAtADepot(t *testing.T) {
-	knownbug.ExpectFailure(t, 775, "the replicator gets a missing revision")
 	hub, depot := startTestServer(t), startTestServer(t)
 	revision := hub.put("/db/order", `{"channels":["x"]}`)
 	depot.expect(200, "PUT", "/db/_link", fmt.Sprintf(`{"upstreams":[%q],"channels":["x"],"manual":true}`, hub.getAdminURL()))
@@ -62,23 +61,35 @@ func TestCouchDBReplicatorContinuesAfterARemovalAtADepot(t *testing.T) {
 	depot.expect(200, "POST", "/db/_sync", "")
 	depot.expect(404, "GET", "/db/order", "")
 	depot.requireFetchable("order", revision)
+	for _, response := range []testResponse{
+		depot.get(`/db/order?latest=true&open_revs=["3-c"]`, replicatorHeaders...),
+		depot.withChannels("crew", "x").get(`/db/order?latest=true&open_revs=["`+revision+`"]`, replicatorHeaders...),
+	} {
+		if !strings.Contains(response.body, `"missing"`) {
+			t.Errorf("a request for an unlisted leaf gets %s, expected a missing revision", response.body)
+		}
+	}
 }
 
 func TestCouchDBReplicatorCanFetchASoleLeafAfterAConcurrentMove(t *testing.T) {
-	knownbug.ExpectFailure(t, 776, "the replicator gets a missing revision")
 	s := startTestServer(t)
 	s.putPath("order", `"channels":["x"],`, "a")
 	s.putPath("order", `"channels":["x"],`, "b", "a")
 	crew := s.withChannels("crew", "x")
 	crew.get("/db/_changes?style=all_docs", replicatorHeaders...).check("results.*.changes.*.rev", "2-b")
-	s.putPath("order", `"channels":["y"],`, "c", "a")
+	s.putPath("order", `"channels":["y"],"secret":1,`, "c", "a")
 	crew.expect(404, "GET", "/db/order", "")
 	crew.requireFetchable("order", "2-b")
+	for _, revisions := range []string{`["2-b"]`, `["2-c"]`, `["1-a"]`, `["2-b","2-c"]`} {
+		body := crew.get("/db/order?latest=true&open_revs="+revisions, replicatorHeaders...).body
+		if strings.Contains(body, "secret") || strings.Contains(body, `"channels"`) != (revisions == `["2-b"]`) {
+			t.Errorf("open_revs=%s gets %s, expected a body only for the listed leaf", revisions, body)
+		}
+	}
 }
 
 // PouchDB sends each attachment inline with every edit.
 func TestRepeatedInlineAttachmentNeedsNoBucket(t *testing.T) {
-	knownbug.ExpectFailure(t, 777, "object_store_unavailable")
 	bucket := new(objecttest.Server)
 	hub, err := node.Open(node.Options{Role: node.RoleHub, Store: store.Options{Directory: "data", FS: vfs.NewMem(), Objects: bucket}})
 	require.NoError(t, err)
@@ -88,15 +99,34 @@ func TestRepeatedInlineAttachmentNeedsNoBucket(t *testing.T) {
 	t.Cleanup(authenticator.Close)
 	listener := httptest.NewServer(New(Options{Node: hub, Authenticator: authenticator}))
 	t.Cleanup(listener.Close)
-	s := &testServer{t: t, url: listener.URL}
+	s := &testServer{t: t, url: listener.URL, authenticator: authenticator}
 	s.expect(201, "PUT", "/db", "")
 	attachments := fmt.Sprintf(`"_attachments":{"photo":{"content_type":"image/jpeg","revpos":1,"data":%q}},`, base64.StdEncoding.EncodeToString(make([]byte, 50_000)))
-	s.putPath("order", attachments, "a")
+	s.putPath("order", `"channels":["x"],`+attachments, "a")
 
 	bucket.SetFault(objecttest.FaultRefused)
 	s.expect(201, "POST", "/db/_bulk_docs", `{"new_edits":false,"docs":[
-		{"_id":"order",`+attachments+`"_revisions":{"start":2,"ids":["b","a"]}},{"_id":"text","_rev":"1-a"}]}`)
+		{"_id":"order","channels":["x"],`+attachments+`"_revisions":{"start":2,"ids":["b","a"]}},{"_id":"text","_rev":"1-a"}]}`)
 	s.get("/db/_all_docs").check("rows.*.value.rev", "2-b 1-a")
+
+	// The first failure opens the circuit breaker, after which the store reads no content.
+	require.WaitUntil(t, "the bucket counts as down", func() bool { return hub.Store().Bucket().CheckAvailable() != nil })
+	s.putPath("order", `"channels":["x"],`+attachments, "c", "b", "a")
+	s.expect(201, "POST", "/db/_bulk_docs", `{"new_edits":false,"docs":[{`+attachments+`"channels":["x"],"_id":"order","_revisions":{"start":4,"ids":["d","c"]}}]}`)
+	// Content of another document is new content. Only a replicator's other documents are written.
+	s.expect(503, "POST", "/db/_bulk_docs", `{"docs":[{`+attachments+`"_id":"copy"},{"_id":"interactive"}]}`)
+	s.expect(503, "POST", "/db/_bulk_docs", `{"new_edits":false,"docs":[{`+attachments+`"_id":"copy","_rev":"1-a"},{"_id":"replicated","_rev":"1-a"},{"_id":"_local/checkpoint"}]}`)
+	s.get("/db/_all_docs").check("rows.*.id", "order replicated text")
+	s.expect(404, "GET", "/db/_local/checkpoint", "")
+	// The status does not show a stranger whether the document has the content.
+	s.withChannels("stranger", "z").expect(503, "POST", "/db/_bulk_docs", `{"new_edits":false,"docs":[{`+attachments+`"_id":"order","_rev":"1-z","channels":["z"]}]}`)
+
+	bucket.SetFault(objecttest.FaultNone)
+	require.WaitUntil(t, "the bucket counts as up", func() bool { return hub.Store().Bucket().CheckAvailable() == nil })
+	s.get("/db/order").check("_rev", "4-d")
+	if content := s.get("/db/order/photo").body; content != string(make([]byte, 50_000)) {
+		t.Errorf("the photo has %d bytes, expected 50000 zeros", len(content))
+	}
 }
 
 func TestReplicationRepeatsAThrottledProbe(t *testing.T) {

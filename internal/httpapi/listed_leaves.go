@@ -2,35 +2,34 @@ package httpapi
 
 import (
 	"fmt"
+	"hash/maphash"
 	"slices"
 	"strings"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
-	"github.com/zeebo/xxh3"
 
 	"github.com/portmere/coppice/internal/revtree"
 )
 
 // CouchDB's replicator ends at a revision that the feed has listed and that it cannot fetch. So a credential may
 // still fetch the leaves that were listed to it, for a short time after the document has left its channels.
+// It skips those that this server no longer holds.
 
 const (
-	maxListedLeafCount = 1 << 16
+	// maxListedLeafCount exceeds the rows that a replicator's queue and the socket buffers hold between the feed and the fetch.
+	maxListedLeafCount = 1 << 18
 	listedLeafLifetime = 10 * time.Minute
 )
 
-type listedLeaf struct {
-	readerHash xxh3.Uint128
-	documentID string
-	revision   string
-}
+// listedLeafSeed is secret, so that no caller can construct a collision.
+var listedLeafSeed = maphash.MakeSeed()
 
-// listedLeaves holds the time of each leaf's last listing.
-type listedLeaves = lru.Cache[listedLeaf, time.Time]
+// listedLeaves holds the Unix time of each leaf's last listing, by hashListedLeaf.
+type listedLeaves = lru.Cache[uint64, int64]
 
 func newListedLeaves() *listedLeaves {
-	cache, _ := lru.New[listedLeaf, time.Time](maxListedLeafCount) // fails only if the size is not positive
+	cache, _ := lru.New[uint64, int64](maxListedLeafCount) // fails only if the size is not positive
 	return cache
 }
 
@@ -39,18 +38,23 @@ func (e *exchange) isCouchDBReplicator() bool {
 }
 
 // computeReaderHash covers the grants, so that a change of them ends the access.
-func (e *exchange) computeReaderHash() xxh3.Uint128 {
-	return xxh3.Hash128(fmt.Appendf(nil, "%q%q%q%t", e.formatIncarnationID(), e.access.Name, e.access.Read, e.access.ReadAll))
+func (e *exchange) computeReaderHash() uint64 {
+	return maphash.Bytes(listedLeafSeed, fmt.Appendf(nil, "%d%q%q%t", e.handle.Database().IncarnationID(), e.access.Name, e.access.Read, e.access.ReadAll))
 }
 
-// recordListedLeaves omits a sole leaf, which a reassignment supersedes.
-func (e *exchange) recordListedLeaves(id string, leaves []*revtree.Leaf) {
-	if len(leaves) == 1 || e.access.ReadAll || !e.isCouchDBReplicator() {
+func hashListedLeaf(readerHash uint64, id string, revision revtree.RevisionID) uint64 {
+	return maphash.String(listedLeafSeed, fmt.Sprintf("%d%q%s", readerHash, id, revision.String()))
+}
+
+func (f *changesFeed) recordListedLeaves(id string, revisions []revtree.RevisionID) {
+	if !f.isCouchDBReplicator() {
 		return
 	}
-	readerHash, id := e.computeReaderHash(), strings.Clone(id)
-	for _, leaf := range leaves {
-		e.server.listedLeaves.Add(listedLeaf{readerHash, id, leaf.ID.String()}, time.Now())
+	if f.readerHash == 0 {
+		f.readerHash = f.computeReaderHash()
+	}
+	for _, revision := range revisions {
+		f.server.listedLeaves.Add(hashListedLeaf(f.readerHash, id, revision), time.Now().Unix())
 	}
 }
 
@@ -58,7 +62,7 @@ func (e *exchange) recordListedLeaves(id string, leaves []*revtree.Leaf) {
 func (e *exchange) hasListedAll(revisions []revtree.RevisionID) bool {
 	readerHash := e.computeReaderHash()
 	return len(revisions) > 0 && !slices.ContainsFunc(revisions, func(revision revtree.RevisionID) bool {
-		listTime, _ := e.server.listedLeaves.Peek(listedLeaf{readerHash, e.documentID, revision.String()})
-		return time.Since(listTime) > listedLeafLifetime
+		listTime, _ := e.server.listedLeaves.Peek(hashListedLeaf(readerHash, e.documentID, revision))
+		return time.Since(time.Unix(listTime, 0)) > listedLeafLifetime
 	})
 }

@@ -131,27 +131,8 @@ func (e *exchange) serve() {
 	if err := cmp.Or(e.dispatch(), e.accessError); err != nil {
 		// The end of access is the cause of whatever the cancelled handler reports.
 		err, e.isGuarded = cmp.Or(e.checkBinding(), err), false
-		if err = e.convertShardError(err); !e.sendLongPollOutage(err) {
-			e.sendError(err)
-		}
+		e.sendError(e.convertShardError(err))
 	}
-}
-
-// sendLongPollOutage sends a 503 as text if the request is a long poll with documents. RxDB ignores the
-// status, and ends its pull for good at a JSON body that is no feed.
-func (e *exchange) sendLongPollOutage(err error) (isSent bool) {
-	failure := classifyError(err)
-	if failure.status != http.StatusServiceUnavailable || e.started || e.scope != nil || e.route == nil || e.route.Pattern != "/{db}/_changes" {
-		return false
-	}
-	if query := e.request.URL.Query(); query.Get("feed") != "longpoll" || query.Get("include_docs") != "true" {
-		return false
-	}
-	e.writer.Header().Set("Content-Type", "text/plain; charset=utf-8")
-	e.writer.Header().Set("Retry-After", "1")
-	e.resetBuffer()
-	_ = e.sendText(failure.status, failure.Error()+"\n") // nothing can report a failure to send an error
-	return true
 }
 
 func (s *server) recordRequest(e *exchange, duration time.Duration) {

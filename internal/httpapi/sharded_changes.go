@@ -31,7 +31,9 @@ func (h *shardedHandler) getChanges() error {
 	}
 	f := &shardedFeed{changesFeed: &changesFeed{changesHandler: changes, options: options, heartbeatTime: time.Now()}}
 	h.router.Scope.IsLiveFeed = f.isLive()
-	if f.shards, err = h.router.OpenFeed(h.ctx, *h.buildRequest(http.MethodPost, "", body), strings.Trim(options.since, `"`)); err != nil {
+	request := h.buildRequest(http.MethodPost, "", body)
+	request.Header = http.Header{"Content-Type": jsonContentType, "User-Agent": {h.request.UserAgent()}} // for recordListedLeaves
+	if f.shards, err = h.router.OpenFeed(h.ctx, *request, strings.Trim(options.since, `"`)); err != nil {
 		return errMalformedSequence
 	}
 	defer f.shards.Close()

@@ -43,6 +43,19 @@ func TestUnavailableLongPollWithDocumentsIsNotJSON(t *testing.T) {
 	}
 }
 
+func TestThrottledLongPollWithDocumentsIsNotJSON(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t)
+	client := s.withChannels("crew", "x")
+	for range MaxScheduledRequests {
+		s.server.schedulers.addRequest("crew", true)
+	}
+	for query, isJSON := range map[string]bool{"feed=longpoll&include_docs=true": false, "feed=longpoll": true} {
+		response := client.expect(429, "GET", "/db/_changes?timeout=1&"+query, "")
+		expectEqual(t, "valid JSON for "+query, jsontext.Value(response.body).IsValid(), isJSON)
+	}
+}
+
 func TestPouchDBPushThatOutlivesItsCheckpointMustRestart(t *testing.T) {
 	t.Parallel()
 	s := startTestServer(t)

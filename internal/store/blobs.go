@@ -115,6 +115,29 @@ func (d *Database) PutBlob(content io.Reader) (info blob.Info, release func(), e
 	return info, release, err
 }
 
+// PinDocumentBlob pins content that a leaf of the document id has, without reading it. release is nil if there is none, or if h has
+// never been a reader of id: the result must not show which content other documents have.
+func (h *Handle) PinDocumentBlob(id string, sha [32]byte) (release func(), err error) {
+	var isOwn bool
+	err = h.database.readHeaders(1, func(int) string { return id }, func(_ *reader, _ int, pointer *layout.Header) (err error) {
+		isOwn, err = h.hasBeenReadable(pointer)
+		return err
+	})
+	if err != nil || !isOwn {
+		return nil, err
+	}
+	err = h.database.WithAccess(FullAccess).View(id, func(d *Document) (err error) {
+		if reference, isReferenced := findReference(d.State, sha); isReferenced && !reference.RequiresProof && !h.database.IsContentMissing(id, sha) {
+			_, release, err = h.database.blobs.PinIfPresent(sha)
+		}
+		return kv.ClassifyError(err)
+	})
+	if errors.Is(err, ErrNotFound) {
+		return nil, nil
+	}
+	return release, err
+}
+
 // sourceReader records whether its Reader has failed.
 type sourceReader struct {
 	io.Reader

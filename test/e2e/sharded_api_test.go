@@ -234,3 +234,26 @@ func TestShardedExportAndImportKeepRetainedAttachments(t *testing.T) {
 		t.Errorf("the export is %s, expected each retention once", exported)
 	}
 }
+
+func TestCouchDBReplicatorCanFetchAListedLeafFromEveryShard(t *testing.T) {
+	t.Parallel()
+	hubs := startShardedHubs(t)
+	token, header := issueCrewToken(t, hubs...), map[string]string{"Accept": "multipart/mixed", "User-Agent": "CouchDB-Replicator/3.3.1"}
+	writeChild := func(id, hash, channel string) {
+		body := object{"channels": []string{channel}, "_revisions": object{"start": 2, "ids": []string{hash, "a"}}}
+		apiRequest{method: http.MethodPut, path: "/" + id + "?new_edits=false", body: body}.expect(t, hubs[0], http.StatusCreated)
+	}
+	// The first is a shard of the hub itself, and the second one of the other hub in its region.
+	for _, id := range []string{findShardID(0), findShardID(1)} {
+		writeChild(id, "b", "crew-1")
+		apiRequest{method: http.MethodGet, path: "/_changes?style=all_docs", header: header}.send(t, hubs[0], token)
+		writeChild(id, "c", "crew-2")
+		if status, _ := (apiRequest{method: http.MethodGet, path: "/" + id}).send(t, hubs[0], token); status != http.StatusNotFound {
+			t.Fatalf("the former crew reads %s with status %d, expected 404", id, status)
+		}
+		_, body := apiRequest{method: http.MethodGet, path: "/" + id + `?latest=true&open_revs=["2-b"]`, header: header}.send(t, hubs[0], token)
+		if text := fmt.Sprint(body); !strings.Contains(text, "crew-1") || strings.Contains(text, "crew-2") || strings.Contains(text, `"missing"`) {
+			t.Errorf("the replicator gets %s for %s, expected only the listed leaf", text, id)
+		}
+	}
+}
