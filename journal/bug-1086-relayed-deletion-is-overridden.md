@@ -7,11 +7,13 @@ PouchDB pulls from both, and pushes to the hub. When the depot returns, neither 
 
 **Cause.** The push equals the deletion of a false conflict, so the hub marks the tombstone as an overridden deletion. In a join, that mark prevails over the depot's open one.
 
-**Fix, in part.** The mark only protects automatic merges, so a server now sets it only with `auto_merge`, which is off by default.
-
-**Cost.** A tombstone that arrives while `auto_merge` is off has no mark. If the setting was on before and is turned on again, bug 1081 can apply to it.
-
-**Open** with `auto_merge`, and for a push to a tablet, which does not know that setting. It needs a third kind of mark, which yields to an open deletion in a join.
+**First fix, in part.** The mark only protects automatic merges, so a server sets it only with `auto_merge`. That left such servers, and tablets, which do not know the setting.
 Removing the mark would restore bug 1081, which undoes an edit.
 
-**Tests.** `TestRelayedDeletionStaysADeleteConflict`. `TestRelayedDeletionStaysADeleteConflictWithAutomaticMerges` is expected to fail.
+**Fix.** The mark is a third kind, *presumed*. It acts as an overridden one, but any other mark of the tombstone prevails in a join, and no resolution raises it.
+So the depot's open mark lists the delete conflict on every node. The marks that an old tablet derives treat it as no mark.
+
+**Cost.** The encoding of a mark has a third value. If a stock client pushes the deletion of a false conflict to two nodes, and one takes it for a deletion, a delete conflict is now listed.
+A tombstone that arrives while `auto_merge` is off has no mark. If the setting was on before and is turned on again, bug 1081 can apply to it.
+
+**Tests.** `TestRelayedDeletionStaysADeleteConflict`, `TestRelayedDeletionStaysADeleteConflictWithAutomaticMerges`. The property tests of package `routing` generate the third kind.

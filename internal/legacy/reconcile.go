@@ -158,7 +158,7 @@ func selectDeletions(client, server Side) []routing.Deletion {
 		isUnmarked[leaf.ID.RoutingRevision()] = true
 	}
 	for _, deletion := range server.Routing.Deletions {
-		delete(isUnmarked, deletion.Revision)
+		isUnmarked[deletion.Revision] = deletion.IsPresumed
 	}
 	selected := slices.DeleteFunc(slices.Clone(client.Routing.Deletions), func(deletion routing.Deletion) bool { return isUnmarked[deletion.Revision] })
 	if len(selected) == 0 && client.Tree.hasOddDeleteCounter() && client.Tree.getDeleteCounter() > server.Tree.getDeleteCounter() {

@@ -18,7 +18,7 @@ type Conditions struct {
 	HasDeleteConflict bool
 	// Deletions are the tombstones that left their authors no live leaf, and that no resolution has seen.
 	Deletions []revtree.RevisionID
-	// OverriddenDeletions are those that a resolution has seen.
+	// OverriddenDeletions are those that a resolution has seen, or that presumably end a false conflict.
 	OverriddenDeletions []revtree.RevisionID
 }
 

@@ -69,7 +69,7 @@ func AppendState(dst []byte, s State, dictionary []string) []byte {
 	if len(s.Deletions) > 0 {
 		dst = binary.AppendUvarint(dst, uint64(len(s.Deletions)))
 		for _, deletion := range s.Deletions {
-			dst = appendRevision(binary.AppendUvarint(dst, selectFlag(deletion.IsOverridden, 1)), deletion.Revision)
+			dst = appendRevision(binary.AppendUvarint(dst, selectFlag(deletion.IsOverridden, 1)+selectFlag(deletion.IsPresumed, 1)), deletion.Revision)
 		}
 	}
 	if len(s.Requests) > 0 {
@@ -207,7 +207,8 @@ func (d *decoder) readAssignments(count uint64, history []string, flagMask uint6
 func (d *decoder) readDeletions() []Deletion {
 	deletions := make([]Deletion, d.ReadCount(min(len(d.Data)/minDeletionBytes, maxDeletions)))
 	for index := range deletions {
-		deletions[index] = Deletion{IsOverridden: d.ReadCount(1) == 1, Revision: d.readRevision()}
+		kind := d.ReadCount(2)
+		deletions[index] = Deletion{IsOverridden: kind > 0, IsPresumed: kind == 2, Revision: d.readRevision()}
 		if index > 0 && compareRevisions(deletions[index-1].Revision, deletions[index].Revision) >= 0 {
 			d.Fail()
 		}

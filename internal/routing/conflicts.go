@@ -11,12 +11,15 @@ type Deletion struct {
 	Revision Revision
 	// IsOverridden is set once a resolution or a re-creation has seen the tombstone.
 	IsOverridden bool
+	// IsPresumed, with IsOverridden, tells that a node has only presumed the tombstone to end a stock peer's false conflict.
+	// The peer may have relayed a deletion instead, so any other mark of the tombstone prevails.
+	IsPresumed bool
 }
 
 func joinDeletions(left, right []Deletion) []Deletion {
 	joined := slices.Concat(left, right)
 	slices.SortFunc(joined, func(left, right Deletion) int {
-		return cmp.Or(compareRevisions(left.Revision, right.Revision), compareTrueFirst(left.IsOverridden, right.IsOverridden))
+		return cmp.Or(compareRevisions(left.Revision, right.Revision), compareTrueFirst(right.IsPresumed, left.IsPresumed), compareTrueFirst(left.IsOverridden, right.IsOverridden))
 	})
 	return slices.CompactFunc(joined, func(left, right Deletion) bool { return left.Revision == right.Revision })
 }

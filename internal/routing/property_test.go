@@ -24,7 +24,8 @@ func generateState(random *rand.Rand) (s State) {
 		s.Assignments = append(s.Assignments, assignment)
 	}
 	for range random.IntN(3) {
-		s.Deletions = append(s.Deletions, Deletion{generateRevision(), pickOne(random, false, true)})
+		kind := random.IntN(3)
+		s.Deletions = append(s.Deletions, Deletion{generateRevision(), kind > 0, kind == 2})
 	}
 	s.History = generateChannels()
 	return Normalize(s)

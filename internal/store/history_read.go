@@ -60,7 +60,7 @@ func (r *reader) loadHistory(id string, state *revtree.State) (history documentH
 	for _, leaf := range history.tree.leaves {
 		if leaf.Deleted && slices.Contains(state.Routing().Deletions, routing.Deletion{Revision: leaf.ID.RoutingRevision()}) {
 			history.conditions.Deletions = append(history.conditions.Deletions, leaf.ID)
-		} else if leaf.Deleted && slices.Contains(state.Routing().Deletions, routing.Deletion{Revision: leaf.ID.RoutingRevision(), IsOverridden: true}) {
+		} else if leaf.Deleted && slices.ContainsFunc(state.Routing().Deletions, func(mark routing.Deletion) bool { return mark.Revision == leaf.ID.RoutingRevision() }) {
 			history.conditions.OverriddenDeletions = append(history.conditions.OverriddenDeletions, leaf.ID)
 		}
 	}

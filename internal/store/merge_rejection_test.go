@@ -8,7 +8,6 @@ import (
 	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/fieldmerge"
 	"github.com/portmere/coppice/test/bubbletest"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -99,7 +98,7 @@ func TestDeletionOfAPrunedAncestorIsNoRejection(t *testing.T) {
 
 // checkRelayedDeletion deletes 2-z on a lagging hub. A stock peer relays the tombstone to a hub that has pruned 2-z, and has the conflict 2-c.
 func checkRelayedDeletion(t *testing.T, policyText string) {
-	hub, lagging, channels := newHub(t), newHub(t), []string{"crew"}
+	hub, lagging, other, channels := newHub(t), newHub(t), newHub(t), []string{"crew"}
 	policy, err := fieldmerge.ParsePolicy([]byte(policyText))
 	require.NoError(t, err)
 	require.NoError(t, hub.store.SetPolicy(hub.db.Name(), policy))
@@ -118,8 +117,14 @@ func checkRelayedDeletion(t *testing.T, policyText string) {
 	pushStockEdits(t, hub.Handle, newStockEdit(t, channels, "2-c", "1-r"))
 	offerRevisions(t, hub.Handle, winnerID, "2-c", "3-tombstone")
 	pushStockEdits(t, hub.Handle, tombstone)
+	hub.reopen()
+	hub.requireDeleteConflict("a", false)
+	require.NoError(t, copyDocument(t, hub.Handle, other.Handle, "a", false).Err)
 	require.NoError(t, copyDocument(t, lagging.Handle, hub.Handle, "a", false).Err)
 	hub.requireDeleteConflict("a", true)
+	// The join does not depend on its direction.
+	require.NoError(t, copyDocument(t, other.Handle, lagging.Handle, "a", false).Err)
+	lagging.requireDeleteConflict("a", true)
 }
 
 func TestRelayedDeletionStaysADeleteConflict(t *testing.T) {
@@ -127,6 +132,5 @@ func TestRelayedDeletionStaysADeleteConflict(t *testing.T) {
 }
 
 func TestRelayedDeletionStaysADeleteConflictWithAutomaticMerges(t *testing.T) {
-	knownbug.ExpectFailure(t, 1086, "HasDeleteConflict")
 	checkRelayedDeletion(t, `{"history_days":45,"auto_merge":true}`)
 }

@@ -44,8 +44,7 @@ func (h *Handle) inferStockDeletions(t *transaction, c *change, edit *Edit) (del
 			deletions = append(deletions, routing.Deletion{Revision: path[0].RoutingRevision()})
 		} else if t.mayServersMerge() && t.isParentPrunedAncestor(c, parent, livePaths) {
 			// The sender has deleted a false conflict, and keeps its descendant. The mark keeps that from undoing an automatic merge.
-			// It also overrides the mark of a real deletion that the sender only relays (bug 1086).
-			deletions = append(deletions, routing.Deletion{Revision: path[0].RoutingRevision(), IsOverridden: true})
+			deletions = append(deletions, routing.Deletion{Revision: path[0].RoutingRevision(), IsOverridden: true, IsPresumed: true})
 		}
 	}
 	return deletions
