@@ -48,6 +48,11 @@ type Acknowledgement struct {
 	Stored  Position
 }
 
+// hasMerged tells that t covers the peer's feed through position.
+func (t Translation) hasMerged(position Position) bool {
+	return position.HighWatermark <= t.Sequence && protocol.ContainsSequence(t.PeerEpochs, position.EpochID, position.HighWatermark)
+}
+
 // bindToAcknowledgement returns position with a high watermark that covers t.Acknowledged, or false if a rollback of the peer has undone either.
 func (t *Translation) bindToAcknowledgement(position Position) (_ Position, isValid bool) {
 	stored := t.Acknowledged.Stored
@@ -64,6 +69,8 @@ type Table struct {
 	acknowledgements map[string]Acknowledgement
 	// pendingPeerName is "", or the upstream whose documents a depot defers.
 	pendingPeerName string
+	// upload is the latest Acknowledgement of a depot's upstream, or zero.
+	upload Acknowledgement
 }
 
 // Record replaces the Translation with the same PeerName.
@@ -94,6 +101,20 @@ func (t *Table) RecordAcknowledgement(peerName string, acknowledgement Acknowled
 		t.acknowledgements = map[string]Acknowledgement{}
 	}
 	t.acknowledgements[peerName] = acknowledgement
+}
+
+// RecordUpload replaces the Acknowledgement that GetUpload returns.
+func (t *Table) RecordUpload(acknowledgement Acknowledgement) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.upload = acknowledgement
+}
+
+// GetUpload returns the latest Acknowledgement of a depot's upstream, or zero.
+func (t *Table) GetUpload() Acknowledgement {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.upload
 }
 
 // List returns translations that apply to a reader whose scan starts after the call and reaches the end of the feed.

@@ -11,22 +11,36 @@ type rewind struct {
 	isRequired bool
 }
 
+// A Scope tells which parts without a translation a server rewinds.
+type Scope int
+
+const (
+	// OwnDepots have uploaded to this server.
+	OwnDepots Scope = iota
+	// AllDepots have a part with an upload.
+	AllDepots
+	// AllServers includes hubs and gateways.
+	AllServers
+)
+
 // RequireRewinds precedes the first row for a reader whose last row of a document replaces the earlier ones.
 // The parts of other servers get a rewind to what this server had merged of their feeds, according to translations, which were listed before the scan.
-// A part without a translation gets a rewind to 0 if includesUnknown is set, and otherwise none.
+// A part without a translation gets one if it is in scope: to its upload if this server has that, and otherwise to 0.
 //
 // A partial translation never reaches the end of a feed that has other channels, or of a former upstream. If it always applied to
-// rows that may be repetitions, a reader who alternates would get those without end. So that takes includesUnknown or HasPendingDocuments.
-func (c *Codec) RequireRewinds(translations []Translation, includesUnknown bool) {
-	includesPartial := includesUnknown || c.ResumesAtEnd() && !c.hasRewound
+// rows that may be repetitions, a reader who alternates would get those without end. So that takes AllServers or HasPendingDocuments.
+func (c *Codec) RequireRewinds(translations []Translation, scope Scope) {
+	includesPartial := scope == AllServers || c.ResumesAtEnd() && !c.hasRewound
 	for index := range c.foreign {
 		p, mergedSequence := &c.foreign[index], uint64(0)
 		if peerIndex := slices.IndexFunc(translations, func(t Translation) bool {
 			return t.isOfPeer(*p) && (includesPartial || !t.IsPartial || t.HasPendingDocuments)
 		}); peerIndex >= 0 {
 			mergedSequence = translations[peerIndex].Sequence
-		} else if !includesUnknown {
+		} else if isInScope := p.isUploadInHistory || scope == AllDepots && p.upload != nil || scope == AllServers; !isInScope {
 			continue
+		} else if p.isUploadInHistory || p.upload != nil && slices.ContainsFunc(translations, func(t Translation) bool { return t.hasMerged(p.upload.Stored) }) {
+			mergedSequence = p.upload.Through
 		}
 		if mergedSequence < p.rewind.apply(p.Sequence) {
 			p.rewind = rewind{mergedSequence, true}

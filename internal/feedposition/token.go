@@ -22,13 +22,14 @@ import (
 //
 // A translation that ends with "~<sequence>" is pending, and only the issuer reads it; see Codec.Translate.
 // A part that ends with "R<sequence>" has a rewind; see Codec.RequireRewinds.
+// A depot's part may further end with "U<sequence>-<epoch>-<high watermark>"; see Codec.Upload.
 
 const maxForeignParts = 63
 
 // ErrMalformed reports text that no server has issued.
 var ErrMalformed = errors.New("malformed sequence token")
 
-var suffixPattern = regexp.MustCompile(`^([0-9a-z]{1,13})-(\d{1,20})(?:-([0-9a-z]{1,7})|~(\d{1,20}))?(?:R(\d{1,20}))?$`)
+var suffixPattern = regexp.MustCompile(`^([0-9a-z]{1,13})-(\d{1,20})(?:-([0-9a-z]{1,7})|~(\d{1,20}))?(?:R(\d{1,20}))?(?:U(\d{1,20})-([0-9a-z]{1,13})-(\d{1,20}))?$`)
 
 // A part has an unmasked EpochID.
 type part struct {
@@ -39,12 +40,18 @@ type part struct {
 	// isTranslation is set in a part that Translate has added.
 	isTranslation bool
 	rewind        rewind
+	// upload is the Codec.Upload of the issuer. isUploadInHistory tells that this server has stored it.
+	upload            *Acknowledgement
+	isUploadInHistory bool
 }
 
 // A Codec parses the token of one request, and issues those of its response.
 type Codec struct {
 	// GrantMask identifies the reader's grants.
-	GrantMask        uint64
+	GrantMask uint64
+	// Upload, if not nil, marks the issued tokens as a depot's, and tells other servers how much of its feed an upstream holds.
+	Upload *Acknowledgement
+
 	foreign, pending []part
 	// own is the part from which Parse has resumed.
 	own part
@@ -59,6 +66,7 @@ func formatIssuer(epoch protocol.Epoch) string {
 // Parse returns the sequence after which a feed with epochs and durableSequence resumes. It also accepts a bare integer.
 func (c *Codec) Parse(token string, epochs []protocol.Epoch, durableSequence uint64) (uint64, error) {
 	current, isOwnToken, ownRank := epochs[len(epochs)-1], false, math.MinInt
+	history := Translation{Position: Position{Sequence: durableSequence}, PeerEpochs: epochs}
 	for index, text := range strings.Split(token, ".") {
 		sequenceText, suffix, hasSuffix := strings.Cut(text, "-")
 		sequence, err := strconv.ParseUint(sequenceText, 10, 64)
@@ -77,7 +85,8 @@ func (c *Codec) Parse(token string, epochs []protocol.Epoch, durableSequence uin
 			}
 			continue
 		}
-		isInHistory := max(sequence, p.HighWatermark) <= durableSequence && protocol.ContainsSequence(epochs, p.EpochID, p.HighWatermark)
+		isInHistory := sequence <= durableSequence && history.hasMerged(p.Position)
+		p.isUploadInHistory = p.upload != nil && history.hasMerged(p.upload.Stored)
 		if isInHistory {
 			isOwnToken = isOwnToken || index == 0
 			if rank := p.rankIssuer(epochs); rank > ownRank || rank == ownRank && sequence > c.own.Sequence {
@@ -111,6 +120,15 @@ func (c *Codec) parsePart(sequence uint64, suffix string) (p part, isValid bool)
 	rewindSequence, rewindError := strconv.ParseUint("0"+match[5], 10, 64)
 	p = part{Position: Position{sequence, maskedID ^ c.GrantMask, highWatermark}, issuer: match[3], awaitedSequence: awaitedSequence}
 	p.rewind = rewind{rewindSequence, match[5] != ""}
+	if match[6] != "" {
+		through, throughError := strconv.ParseUint(match[6], 10, 64)
+		epochID, storedEpochError := strconv.ParseUint(match[7], 36, 64)
+		stored, storedError := strconv.ParseUint(match[8], 10, 64)
+		if errors.Join(throughError, storedEpochError, storedError) != nil {
+			return p, false
+		}
+		p.upload = &Acknowledgement{through, Position{stored, epochID, stored}}
+	}
 	return p, errors.Join(epochError, highWatermarkError, awaitedError, rewindError) == nil
 }
 
@@ -164,7 +182,7 @@ func (c *Codec) advancePeer(peer *Translation, position Position) {
 
 // FormatSuffix returns what follows the sequence in the tokens of a feed with epochs and highWatermark.
 func (c *Codec) FormatSuffix(epochs []protocol.Epoch, highWatermark uint64) string {
-	own := part{Position: NewPosition(epochs, 0, highWatermark), rewind: c.own.rewind}
+	own := part{Position: NewPosition(epochs, 0, highWatermark), rewind: c.own.rewind, upload: c.Upload}
 	if slices.ContainsFunc(c.foreign, func(p part) bool { return !p.isTranslation }) {
 		own.issuer = formatIssuer(epochs[len(epochs)-1])
 	}
@@ -185,6 +203,9 @@ func (c *Codec) appendSuffix(text []byte, p part) []byte {
 	}
 	if p.rewind.isRequired {
 		text = strconv.AppendUint(append(text, 'R'), p.rewind.sequence, 10)
+	}
+	if p.upload != nil {
+		text = fmt.Appendf(text, "U%d-%s-%d", p.upload.Through, strconv.FormatUint(p.upload.Stored.EpochID, 36), p.upload.Stored.HighWatermark)
 	}
 	return text
 }

@@ -113,3 +113,43 @@ func TestTokensOfShardedAndUnshardedDatabasesRestartEachOther(t *testing.T) {
 		t.Errorf("SplitShards returned %v, expected ErrMalformed", err)
 	}
 }
+
+func TestDepotRewindsToItsUploadOnlyIfTheServerHasIt(t *testing.T) {
+	depotEpochs := []protocol.Epoch{{ID: 0xd1, FirstSequence: 1}}
+	restoredEpochs := []protocol.Epoch{peerEpochs[0], {ID: 0xb2, FirstSequence: 50}}
+	// The depot's feed ends at 30. Its upstream, with peerEpochs, had stored it through 20 at the sequence 50.
+	uploaded, unknown := newAcknowledgement(20, 50), new(Acknowledgement)
+	for name, test := range map[string]struct {
+		upload                          *Acknowledgement
+		epochs                          []protocol.Epoch
+		durableSequence, mergedSequence uint64
+		scope                           Scope
+		expected                        uint64
+	}{
+		"upstream":                     {uploaded, peerEpochs, 50, 0, OwnDepots, 20},
+		"upstream with an older state": {uploaded, peerEpochs, 49, 0, AllDepots, 0},
+		"restored upstream":            {uploaded, restoredEpochs, 60, 0, AllDepots, 0},
+		"no acknowledgement":           {unknown, peerEpochs, 60, 0, AllDepots, 0},
+		"no depot":                     {nil, peerEpochs, 60, 0, AllDepots, 30},
+		"current peer":                 {uploaded, ownEpochs, 60, 50, AllServers, 20},
+		"lagging peer":                 {uploaded, ownEpochs, 60, 49, AllServers, 0},
+		"connected depot":              {uploaded, ownEpochs, 60, 49, OwnDepots, 30},
+	} {
+		server, depot := Codec{GrantMask: 7}, Codec{GrantMask: 7, Upload: test.upload}
+		expectNoError := func(_ uint64, err error) {
+			if err != nil {
+				t.Fatalf("%s: %v", name, err)
+			}
+		}
+		expectNoError(server.Parse("30"+depot.FormatSuffix(depotEpochs, 30), test.epochs, test.durableSequence))
+		var translations []Translation
+		if test.mergedSequence > 0 {
+			translations = []Translation{{Position: NewPosition(peerEpochs, test.mergedSequence, test.mergedSequence), PeerEpochs: peerEpochs}}
+		}
+		server.RequireRewinds(translations, test.scope)
+		expectNoError(depot.Parse("1"+server.FormatSuffix(test.epochs, 1), depotEpochs, 30))
+		if actual := depot.PeekRewind(30); actual != test.expected {
+			t.Errorf("%s: the depot resumes at %d, expected %d", name, actual, test.expected)
+		}
+	}
+}

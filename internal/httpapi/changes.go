@@ -49,6 +49,12 @@ func (h *changesHandler) getChanges() error {
 	if feed.position, err = feed.codec.parseToken(options.since); err != nil {
 		return err
 	}
+	if !feed.isOrderIndependent() {
+		feed.codec.Upload = h.server.node.GetFeedUpload(h.handle.Database())
+	}
+	if feed.codec.Upload != nil && options.removals {
+		feed.codec.Upload = new(feedposition.Acknowledgement) // A depot uploads no removals.
+	}
 	if options.descending {
 		feed.position = 0 // as in CouchDB, a descending feed starts at the end
 	} else if feed.codec.ResumesAtEnd() || options.limit == math.MaxInt {

@@ -167,7 +167,7 @@ func (f *changesFeed) appendEntries(entries []store.Entry) (consumedCount int, e
 // beginOwnRow is beginRow for a row from this server's store.
 func (f *changesFeed) beginOwnRow(sequence uint64) {
 	if f.rowCount == 0 && !f.isOrderIndependent() {
-		f.codec.RequireRewinds(f.translations, f.server.node.MayLagUnknownFeeds(f.handle.Database()))
+		f.codec.RequireRewinds(f.translations, f.server.node.SelectRewindScope(f.handle.Database()))
 		f.suffix = f.codec.formatSuffix(f.highWatermark)
 	}
 	f.beginRow(sequence)

@@ -39,6 +39,14 @@ func (e *Engine) ListTranslations(database *store.Database) []feedposition.Trans
 	return nil
 }
 
+// GetUpload is feedposition.Table.GetUpload for database.
+func (e *Engine) GetUpload(database *store.Database) feedposition.Acknowledgement {
+	if table := e.translations.findTable(database, false); table != nil {
+		return table.GetUpload()
+	}
+	return feedposition.Acknowledgement{}
+}
+
 // recordTranslation follows a save of the checkpoint. Unlike a hint, a translation is not verified,
 // so it requires the peer's whole feed unless it is partial, and stays where it was while any document is refused.
 func (c *checkpointer) recordTranslation() {
@@ -58,11 +66,15 @@ func (c *checkpointer) recordTranslation() {
 
 // recordPeerAcknowledgement ignores m while the peer lacks a document. A hub of 0.4.0 reports no StoredSequence to its peers.
 func (s *sender) recordPeerAcknowledgement(m *protocol.Acknowledgement) {
-	if !s.local.Peer || !s.isBetweenFullReplicas() || m.Delivery == nil || m.Delivery.RefusedCount > 0 ||
-		m.Report == nil || m.Report.StoredSequence == 0 || len(m.Report.Replicas.Excluded) > 0 {
+	if m.Delivery == nil || m.Delivery.RefusedCount > 0 || m.Report == nil || m.Report.StoredSequence == 0 {
 		return
 	}
-	s.engine.translations.findTable(s.database, true).RecordAcknowledgement(s.peer.Name, feedposition.Acknowledgement{
+	acknowledgement := feedposition.Acknowledgement{
 		Through: m.Delivery.Through, Stored: feedposition.NewPosition(s.peer.Epochs, m.Report.StoredSequence, m.Report.StoredSequence),
-	})
+	}
+	if s.isDepotLink() && s.local.SentChannels == nil {
+		s.engine.translations.findTable(s.database, true).RecordUpload(acknowledgement)
+	} else if s.local.Peer && s.isBetweenFullReplicas() && len(m.Report.Replicas.Excluded) == 0 {
+		s.engine.translations.findTable(s.database, true).RecordAcknowledgement(s.peer.Name, acknowledgement)
+	}
 }

@@ -260,13 +260,14 @@ func TestReaderThatAlternatesBetweenPeeredHubsAndADepotReachesTheEnd(t *testing.
 	}
 }
 
-// Neither depot changes while it is offline, so each needs to repeat its feed at most once.
+// Neither depot changes while it is offline, so each needs to repeat its feed at most once. They have different hubs, so no positions are comparable.
 func TestReaderThatAlternatesBetweenOfflineDepotsReachesTheEnd(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, 1085, "expected a round without rows")
 	const orderCount, roundCount = 5, 10
-	c, fleet := addFleet(t, 1, 2, 0)
-	fleet.Depots[1].Config.Links[0].Channels = fleet.Depots[0].Config.Links[0].Channels
+	c, fleet := addFleet(t, 2, 2, 0)
+	first, second := &fleet.Depots[0].Config.Links[0], &fleet.Depots[1].Config.Links[0]
+	first.Upstreams, second.Upstreams, second.Channels = first.Upstreams[:1], first.Upstreams[1:], first.Channels
 	require.NoError(t, c.Start(t.Context()))
 	require.NoError(t, writeOrders(t.Context(), fleet.Hubs[0], "order", orderCount))
 	for _, depot := range fleet.Depots {
@@ -283,4 +284,42 @@ func TestReaderThatAlternatesBetweenOfflineDepotsReachesTheEnd(t *testing.T) {
 		rowCounts = append(rowCounts, rowCount)
 	}
 	t.Errorf("the rounds had %v rows, expected a round without rows", rowCounts)
+}
+
+func TestFeedOfADepotRepeatsItsEditAfterAnOlderRowOfTheOnlyHub(t *testing.T) {
+	t.Parallel()
+	hub, depot := startServerPair(t, false, 5)
+	setHubsOnline(t, false, depot)
+	revision, reader := editOrder(t, depot, "order-0"), newWinnerReader("")
+	for _, n := range []*cluster.Node{depot, hub, depot} {
+		for reader.readPage(t, n) > 0 {
+		}
+	}
+	if reader.winners["order-0"] != revision {
+		t.Errorf("the last row of order-0 has %s, expected %s", reader.winners["order-0"], revision)
+	}
+}
+
+func TestRowOfAHubMakesADepotRepeatOnlyItsLatestChanges(t *testing.T) {
+	t.Parallel()
+	const orderCount = 20
+	c := clustertest.New(t)
+	fleet, err := c.AddFleet(cluster.Topology{Database: database, HubCount: 2, DepotCount: 1, RevsLimit: revsLimit})
+	require.NoError(t, err)
+	require.NoError(t, c.Start(t.Context()))
+	depot := fleet.Depots[0]
+	require.NoError(t, writeOrders(t.Context(), fleet.Hubs[0], "order", orderCount))
+	for _, n := range []*cluster.Node{fleet.Hubs[1], depot} {
+		require.WaitUntil(t, "the server has the orders", func() bool { return len(listDocumentIDs(t, n)) == orderCount })
+	}
+	// One is the depot's upstream, and the other has merged that hub's feed.
+	for index, hub := range fleet.Hubs {
+		reader := newWinnerReader("")
+		reader.readPage(t, hub)
+		require.WaitUntil(t, "the depot repeats fewer than all orders", func() bool {
+			reader.readPage(t, depot)
+			editOrder(t, hub, fmt.Sprint("order-", index))
+			return reader.readPage(t, hub) > 0 && reader.readPage(t, depot) < orderCount/2
+		})
+	}
 }
