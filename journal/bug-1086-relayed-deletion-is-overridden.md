@@ -17,3 +17,4 @@ So the depot's open mark lists the delete conflict on every node. The marks that
 A tombstone that arrives while `auto_merge` is off has no mark. If the setting was on before and is turned on again, bug 1081 can apply to it.
 
 **Tests.** `TestRelayedDeletionStaysADeleteConflict`, `TestRelayedDeletionStaysADeleteConflictWithAutomaticMerges`. The property tests of package `routing` generate the third kind.
+The script passes with `auto_merge`, also with a tablet of 0.5.0 in the fleet, and so does that of bug 1081.

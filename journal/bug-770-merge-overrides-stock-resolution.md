@@ -18,7 +18,15 @@ A durable marker schedules the document, which is no listed conflict, again afte
 **Cost.** Servers retain the attachments that an automatic merge removes. A hub that lacks one all the same leaves it out of the resolution. It never takes the content of another document by its SHA-256.
 The resolution's members are in canonical order.
 
-**Left.** A client may edit a merged leaf and then delete that edit. So does one that has pulled the merge and prefers it, and the tree is the same. Only the leaves in its `_revs_diff` differ, and no server keeps those.
+**Left.** A client may edit a merged leaf and then delete that edit. So does one that has pulled the merge and prefers it, and the tree is the same. The leaves in its `_revs_diff` differ only if it pushes before it pulls.
+Run with two PouchDB 9.0.0 devices and a hub: one deleted its edit and then pulled the merge, and the other pulled it and then deleted the edit. Both had the same three leaves, with equal paths and bodies.
+So no server can be right for both.
+
+| Option | Why it was not built |
+|---|---|
+| Take the tombstone for a rejection if the offer lacks the merge | A live sync pulls and pushes at once, so the content would depend on a race. It also needs a further kind of mark |
+| List a conflict in both histories | The second is PouchDB's ordinary resolution. Its user would get the resolved conflict back, and an application that keeps the winner could then discard merged values |
+| Allow rejections beside a presumed mark ([bug 1086](bug-1086-relayed-deletion-is-overridden.md)) | That tombstone may be the last of a relayed deletion, whose others would become rejections, as in bug 1082 |
 
 **Tests.** `TestStockResolutionPrevailsOverAConcurrentAutomaticMerge`, `TestRejectionsKeepEveryOtherParentOfOneOrTwoMerges`, `TestRejectionAfterAnAutomaticMergeRestoresTheKeptLeaf`.
 `TestRejectionOfAnEditedLeafPrevailsOverAConcurrentAutomaticMerge` is expected to fail.
