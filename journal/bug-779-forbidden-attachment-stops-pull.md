@@ -6,6 +6,10 @@
 
 **Cause.** `downloadAttachment` makes only 404 and 500 the failure of one revision.
 
-**Open; no code was tried.**
+**Fix.** The lists of statuses are gone, in both directions. `retryTransfer` decides whose failure an error of one revision's request is: after each failed attempt it requests the database.
+If that answers, the revision is set aside, at once for a permanent status, after two attempts for 500 and after five for another temporary error. If it does not, the session ends as before.
+So a reset or a 502 for one attachment, which also ended every call, no longer does. A `_bulk_get` that gets 413 is split.
 
-**Test.** `TestPullContinuesAfterAForbiddenAttachment` is expected to fail.
+**Cost.** One more request for each failed attempt. An attachment that always gets a temporary error holds one of the eight transfers for 1.5 to 3 s.
+
+**Tests.** `TestPullContinuesAfterAForbiddenAttachment`, `TestFailingTransferIsSetAsideAndRetriedByTheNextCall`, `TestTemporaryTransferErrorSetsNothingAside`, `TestFailureOfTheWholeServerSetsNoTransferAside`, `TestPullSplitsARequestThatIsTooLarge`.

@@ -6,6 +6,9 @@
 
 **Cause.** CouchDB's digest covers its stored gzip bytes, and `downloadAttachment` compares it with the decoded ones.
 
-**Open; no code was tried.**
+**Fix.** If the digest covers an encoding and matches neither the received nor the decoded bytes, `verifyAttachment` compares the length.
+CouchDB does not know the decoded length of an attachment that a client has uploaded gzipped, so for that the response's `ETag` must be the digest.
 
-**Test.** `TestPullAcceptsADecodedTextAttachment` is expected to fail.
+**Cost.** Behind such a proxy, damage that keeps the length is not detected. The digest cannot be recomputed, because Go's gzip encoder differs from zlib.
+
+**Tests.** `TestPullAcceptsADecodedTextAttachment`, `TestPullRefusesADecodedAttachmentOfAnotherLength`.

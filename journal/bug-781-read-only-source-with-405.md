@@ -6,6 +6,6 @@
 
 **Cause.** `writeNextCheckpoint` continues without checkpoints only after 401 or 403.
 
-**Open; no code was tried.**
+**Fix.** `disableIfDenied` applies `isDenial`, the rule for every other optional request, to the writes of checkpoints and also to their reads.
 
-**Test.** `TestPullReadsASourceThatAnswers405ToCheckpoints` is expected to fail.
+**Tests.** `TestPullReadsASourceThatAnswers405ToCheckpoints`, `TestPullReadsASourceThatDeniesLocalDocuments`.

@@ -6,6 +6,6 @@
 
 **Cause.** `sendWithAttachments` writes no `Content-Disposition` or `Content-Type`.
 
-**Open; no code was tried.**
+**Fix.** The push and the server's own multipart responses share `document.FormatPartHeader`. express-pouchdb then stored the revision, but answered with an array, which the push now accepts.
 
-**Test.** `TestPushNamesEachAttachmentPart` is expected to fail.
+**Tests.** `TestPushNamesEachAttachmentPart`, `TestPushAcceptsAnArrayAsTheReplyToAWrite`.

@@ -6,6 +6,8 @@
 
 **Cause.** `callServer`, which probes the endpoint, is a second HTTP client beside `couchclient`, and lacks `retryThrottled`.
 
-**Open; no code was tried.**
+**Fix.** `callServer` uses `couchclient.RetryThrottled`. A 503 or a reset of the probe also ended the call, so a one-shot replication now resolves its endpoints under `RetryTransient`, with the five attempts that its sessions have.
 
-**Test.** `TestReplicationRepeatsAThrottledProbe` is expected to fail.
+**Cost.** A one-shot call reports an unreachable server after 1.5 to 3 s, and no longer at once. A silent one takes five timeouts of 30 s.
+
+**Tests.** `TestReplicationRepeatsAThrottledProbe`, `TestReplicationRepeatsAProbeAfterATemporaryError`.

@@ -6,6 +6,7 @@
 
 **Cause.** `probeServer` tolerates an error status for `GET /`, but not a 200 that is not JSON.
 
-**Open; no code was tried.**
+**Fix.** `probeOptionalPath` takes any response that is not the expected JSON for an absent path, also a 5xx that lasts for five attempts. It serves `/` and `/_session`.
+The database is now probed first, so that a Coppice server which is starting is not taken for CouchDB.
 
-**Test.** `TestReplicationToleratesAWebPageAtTheRootPath` is expected to fail.
+**Tests.** `TestReplicationToleratesAWebPageAtTheRootPath`, `TestReplicationRepeatsAProbeAfterATemporaryError`.

@@ -6,6 +6,9 @@
 
 **Cause.** `postReplication` runs the replication under the request's context.
 
-**Open; no code was tried.**
+**Fix.** The replication runs under a context that is bound to the caller's access, but not to the connection. If the request has ended, the result is logged.
+That alone would let a client that repeats its call after each timeout pile up copies, each relay with its own temporary database. So equal requests have one running replication, and share one that is queued behind it.
 
-**Test.** `TestOneShotReplicationOutlastsItsClientConnection` is expected to fail.
+**Cost.** Equal one-shot calls run one after the other, also between Coppice servers.
+
+**Tests.** `TestOneShotReplicationOutlastsItsClientConnection`, `TestAbandonedReplicationEndsWithItsCredential`, `TestEqualReplicationsShareOneQueuedRun`.

@@ -6,6 +6,8 @@
 
 **Cause.** `runContinuousReplication` takes `store.ErrDatabaseNotFound` for a permanent error. Its comment intends that, but the manual promised a resumption.
 
-**Open; no code was tried.**
+**Fix.** A missing local database is retried like a missing remote one, and the task shows the error.
 
-**Test.** `TestContinuousReplicationResumesAfterItsLocalDatabaseIsRecreated` is expected to fail.
+**Cost.** Deleting a database no longer removes its continuous replications. They must be cancelled.
+
+**Test.** `TestContinuousReplicationResumesAfterItsLocalDatabaseIsRecreated`.

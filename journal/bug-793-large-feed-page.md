@@ -6,6 +6,8 @@
 
 **Cause.** `requestChanges` never shrinks the page, and `exchangeJSON` bounds the whole response.
 
-**Open; no code was tried.**
+**Fix.** `readChanges` repeats the request with an eighth of the limit, down to one row. `_bulk_get` is asked for at most 5,000 revisions at a time.
 
-**Test.** `TestPullReadsAFeedWhoseFullPageExceedsTheResponseLimit` is expected to fail.
+**Cost.** The script's 1.55 million leaves take 76 s and a peak of 2 GiB, because eight pages are in flight. Each page that is too large is first read up to 64 MiB. One row of that size, about 1.5 million leaves, still fails the pull.
+
+**Test.** `TestPullReadsAFeedWhoseFullPageExceedsTheResponseLimit`.

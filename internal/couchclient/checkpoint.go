@@ -131,11 +131,11 @@ func (r *replication) loadCheckpoints(ctx context.Context) (c *checkpointer, sta
 		local = localCheckpoint{} // absent, invalid or overwritten by a client: starting over is always safe
 	}
 	c = &checkpointer{replication: r, incarnationID: incarnationID, sessionID: rand.Text(), latestIndex: 1}
-	if c.stored[0], err = r.readRemoteCheckpoint(ctx, 0); err != nil || c.stored[0].Nonce == "" {
+	if c.stored[0], err = c.readRemoteCheckpoint(ctx, 0); err != nil || c.stored[0].Nonce == "" {
 		err = cmp.Or(r.remote.verifyExists(ctx, r.Push && r.CreateTarget), err)
 	}
 	if err == nil {
-		c.stored[1], err = r.readRemoteCheckpoint(ctx, 1)
+		c.stored[1], err = c.readRemoteCheckpoint(ctx, 1)
 	}
 	if err != nil {
 		return nil, start, nil, err
@@ -154,13 +154,26 @@ func (r *replication) formatCheckpointPath(index int) string {
 	return "/_local/" + r.checkpointID + "-" + strconv.Itoa(index)
 }
 
-// readRemoteCheckpoint returns the zero value if the document is absent.
-func (r *replication) readRemoteCheckpoint(ctx context.Context, index int) (stored remoteCheckpoint, err error) {
-	err = r.remote.exchangeJSON(ctx, request{method: http.MethodGet, path: r.formatCheckpointPath(index)}, nil, &stored)
-	if remote.GetStatusCode(err) == http.StatusNotFound {
+// readRemoteCheckpoint returns the zero value if the document is absent, or a source denies it.
+func (c *checkpointer) readRemoteCheckpoint(ctx context.Context, index int) (stored remoteCheckpoint, err error) {
+	err = c.remote.exchangeJSON(ctx, request{method: http.MethodGet, path: c.formatCheckpointPath(index)}, nil, &stored)
+	if remote.GetStatusCode(err) == http.StatusNotFound || c.disableIfDenied(err) {
 		err = nil
 	}
 	return stored, err
+}
+
+// disableIfDenied reports whether err is a source's denial of a checkpoint. The session then writes none,
+// because a local checkpoint alone could not reveal a rollback of the source.
+func (c *checkpointer) disableIfDenied(err error) bool {
+	if c.Push || !isDenial(err) {
+		return false
+	}
+	if !c.disabled {
+		c.Logger.Warn("the source refuses checkpoints, so every session reads its whole feed", "error", err)
+	}
+	c.disabled = true
+	return true
 }
 
 // verifyRemote fails if the remote database was rolled back to before the latest write.
@@ -201,10 +214,7 @@ func (c *checkpointer) writeNextCheckpoint(ctx context.Context) error {
 		Revision string `json:"rev"`
 	}
 	err := c.remote.exchangeJSON(ctx, request{method: http.MethodPut, path: c.formatCheckpointPath(index), needsQuorum: c.Push}, next, &response)
-	if status := remote.GetStatusCode(err); !c.Push && (status == http.StatusUnauthorized || status == http.StatusForbidden) {
-		// A local checkpoint alone could not reveal a rollback of the source.
-		c.Logger.Warn("the source refuses checkpoints, so every session reads its whole feed", "error", err)
-		c.disabled = true
+	if c.disableIfDenied(err) {
 		return c.verifyRemoteLocked(ctx)
 	}
 	if err == nil {

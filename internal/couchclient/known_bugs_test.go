@@ -22,7 +22,6 @@ import (
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/objecttest"
 	"github.com/portmere/coppice/test/require"
 )
@@ -55,7 +54,6 @@ func TestPushContinuesAfterAnAttachmentInAnUnavailableBucket(t *testing.T) {
 }
 
 func TestPullContinuesAfterAForbiddenAttachment(t *testing.T) {
-	knownbug.ExpectFailure(t, 779, "HTTP 403")
 	f := newFixture(t, false)
 	f.writeSourceAttachment(".hidden", []byte("content"))
 	writeDocuments(t, f.source, "text-", 3)
@@ -71,7 +69,6 @@ func TestPullContinuesAfterAForbiddenAttachment(t *testing.T) {
 
 // CouchDB's digest covers its stored gzip bytes. Behind a proxy that removes Accept-Encoding, it sends the decoded content.
 func TestPullAcceptsADecodedTextAttachment(t *testing.T) {
-	knownbug.ExpectFailure(t, 780, `attachment "form.xml" has digest`)
 	f, content := newFixture(t, false), []byte("<form><answer>yes</answer></form>")
 	f.writeSourceAttachment("form.xml", content)
 	var compressed bytes.Buffer
@@ -91,7 +88,6 @@ func TestPullAcceptsADecodedTextAttachment(t *testing.T) {
 }
 
 func TestPullReadsASourceThatAnswers405ToCheckpoints(t *testing.T) {
-	knownbug.ExpectFailure(t, 781, "HTTP 405")
 	f := newFixture(t, false)
 	writeDocuments(t, f.source, "order-", 3)
 	f.setInterceptor(func(w http.ResponseWriter, r *http.Request, _ http.Handler) bool {
@@ -105,7 +101,6 @@ func TestPullReadsASourceThatAnswers405ToCheckpoints(t *testing.T) {
 }
 
 func TestPushNamesEachAttachmentPart(t *testing.T) {
-	knownbug.ExpectFailure(t, 782, `the file names of the parts are ["" ""]`)
 	f := newFixture(t, true)
 	f.writeSourceAttachment("photo.png", []byte("pixels"))
 	var names atomic.Pointer[[]string]
@@ -131,7 +126,6 @@ func TestPushNamesEachAttachmentPart(t *testing.T) {
 
 // A padding of 1 MiB in each row stands for the revision ids of a document with many leaves.
 func TestPullReadsAFeedWhoseFullPageExceedsTheResponseLimit(t *testing.T) {
-	knownbug.ExpectFailure(t, 793, "response exceeds 67108864 bytes")
 	f, padding := newFixture(t, false), strings.Repeat(" ", 1<<20)
 	writeDocuments(t, f.source, "order-", 70)
 	f.setInterceptor(func(w http.ResponseWriter, r *http.Request, next http.Handler) bool {

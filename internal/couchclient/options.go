@@ -27,6 +27,8 @@ type Options struct {
 	Headers http.Header
 	// Client defaults to a private client. Redirects are never followed.
 	Client *http.Client
+	// Locks is shared by the replications of Local that may overlap. It defaults to a private one.
+	Locks *SessionLocks
 	// Push makes the remote database the target. Otherwise it is the source.
 	Push bool
 	// Continuous follows the feed, and reconnects after errors, until the context ends.

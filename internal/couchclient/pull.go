@@ -204,14 +204,28 @@ func (r *remoteDatabase) fetchRevisions(ctx context.Context, references []revisi
 	return r.streamBulkGet(ctx, url.Values{"revs": {"true"}, "latest": {"true"}, "att_encoding_info": {"true"}}, references, visit)
 }
 
-// streamBulkGet calls visit for each revision with which _bulk_get answers references under query.
+// maxReferenceCount bounds one request of _bulk_get, which a server answers only once it has read every revision.
+const maxReferenceCount = 10 * pageLength
+
+// streamBulkGet calls visit for each revision with which _bulk_get answers references under query. It splits a request that is too large.
 func (r *remoteDatabase) streamBulkGet(ctx context.Context, query url.Values, references []revisionReference, visit func(reference revisionReference, data jsontext.Value, cause remote.StatusError) error) error {
+	streamHalves := func() error {
+		if err := r.streamBulkGet(ctx, query, references[:len(references)/2], visit); err != nil {
+			return err
+		}
+		return r.streamBulkGet(ctx, query, references[len(references)/2:], visit)
+	}
+	if len(references) > maxReferenceCount {
+		return streamHalves()
+	}
 	input, err := json.Marshal(map[string]any{"docs": references})
 	if err != nil {
 		return err
 	}
 	response, err := r.sendRequest(ctx, request{method: http.MethodPost, path: "/_bulk_get", query: query}.withJSON(input))
-	if err != nil {
+	if remote.GetStatusCode(err) == http.StatusRequestEntityTooLarge && len(references) > 1 {
+		return streamHalves()
+	} else if err != nil {
 		return err
 	}
 	defer response.Body.Close()

@@ -2,6 +2,7 @@ package couchclient
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -93,8 +94,7 @@ func (p *puller) waitForChanges(ctx context.Context, start cursor) error {
 // requestChanges returns one response of the feed. It does not set end.SecondSequence.
 func (p *puller) requestChanges(ctx context.Context, sequence string, wait bool) (page, error) {
 	specification := request{method: http.MethodGet, path: "/_changes", query: url.Values{
-		"style": {"all_docs"}, "since": {sequence}, "heartbeat": {"10000"},
-		"limit": {strconv.Itoa(pageLength)}, "seq_interval": {strconv.Itoa(pageLength)},
+		"style": {"all_docs"}, "since": {sequence}, "heartbeat": {"10000"}, "seq_interval": {strconv.Itoa(pageLength)},
 	}}
 	if wait {
 		specification.query.Set("feed", "longpoll")
@@ -104,7 +104,7 @@ func (p *puller) requestChanges(ctx context.Context, sequence string, wait bool)
 		specification.method, input = http.MethodPost, p.filterBody
 		specification.query.Set("filter", p.filterName)
 	}
-	result, err := p.remote.readChanges(ctx, specification, input)
+	result, err := p.remote.readChanges(ctx, specification, input, pageLength)
 	if err == nil {
 		result.last, err = p.isEndOfFeed(ctx, sequence, &result)
 	}
@@ -115,7 +115,7 @@ func (p *puller) requestChanges(ctx context.Context, sequence string, wait bool)
 // A short page does not prove that, because a gateway may remove rows or lower the limit.
 func (p *puller) isEndOfFeed(ctx context.Context, sequence string, result *page) (bool, error) {
 	switch {
-	case len(result.changes) >= pageLength:
+	case result.isFull:
 		return false, nil
 	case result.end.Sequence == sequence:
 		return true, nil
@@ -142,8 +142,12 @@ func parseUpdateCount(sequence string) uint64 {
 	return count
 }
 
-// readChanges sends a request for the feed. It does not set last.
-func (r *remoteDatabase) readChanges(ctx context.Context, specification request, input any) (page, error) {
+// pageShrinkFactor divides the limit of a page that has exceeded maxResponseBytes.
+const pageShrinkFactor = 8
+
+// readChanges requests at most rowLimit rows of the feed, and fewer if they exceed maxResponseBytes. It does not set last.
+func (r *remoteDatabase) readChanges(ctx context.Context, specification request, input any, rowLimit int) (page, error) {
+	specification.query.Set("limit", strconv.Itoa(rowLimit))
 	var response struct {
 		Results []struct {
 			ID      string `json:"id"`
@@ -155,10 +159,12 @@ func (r *remoteDatabase) readChanges(ctx context.Context, specification request,
 		LastSequence jsontext.Value `json:"last_seq"`
 		PendingCount *int64         `json:"pending"`
 	}
-	if err := r.exchangeJSON(ctx, specification, input, &response); err != nil {
+	if err := r.exchangeJSON(ctx, specification, input, &response); errors.Is(err, errResponseTooLarge) && rowLimit > 1 {
+		return r.readChanges(ctx, specification, input, max(1, rowLimit/pageShrinkFactor))
+	} else if err != nil {
 		return page{}, err
 	}
-	result := page{pendingCount: response.PendingCount}
+	result := page{pendingCount: response.PendingCount, isFull: len(response.Results) >= rowLimit}
 	switch response.LastSequence.Kind() {
 	case '"':
 		if err := json.Unmarshal(response.LastSequence, &result.end.Sequence); err != nil {

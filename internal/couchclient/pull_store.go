@@ -99,7 +99,11 @@ func (p *puller) storeWithAttachments(ctx context.Context, revision *document.Pa
 	for _, input := range revision.Attachments {
 		info, release, found := p.pinHeldAttachment(held, &input)
 		if !found {
-			if info, release, err = p.downloadAttachment(ctx, revision, &input); err != nil {
+			err := p.remote.retryTransfer(ctx, func() (err error) {
+				info, release, err = p.downloadAttachment(ctx, revision, &input)
+				return err
+			})
+			if err != nil {
 				return err
 			}
 		}
@@ -140,12 +144,6 @@ func (p *puller) downloadAttachment(ctx context.Context, revision *document.Pars
 		headers: http.Header{"Accept": {"*/*"}, "Accept-Encoding": {"gzip"}},
 	}
 	response, err := p.remote.sendRequest(ctx, specification)
-	if remote.GetStatusCode(err) == http.StatusInternalServerError {
-		response, err = p.remote.sendRequest(ctx, specification) // A second failure is taken for that of the attachment.
-	}
-	if status := remote.GetStatusCode(err); status == http.StatusNotFound || status == http.StatusInternalServerError {
-		err = refusalError{err}
-	}
 	if err != nil {
 		return blob.Info{}, nil, err
 	}
@@ -163,9 +161,27 @@ func (p *puller) downloadAttachment(ctx context.Context, revision *document.Pars
 	if err != nil {
 		return info, nil, fmt.Errorf("download attachment %q of document %q: %w", input.Name, revision.ID, err)
 	}
-	if expected, ok := document.ParseDigest(input.Digest); ok && expected != info.MD5 && expected != [16]byte(encodedHash.Sum(nil)) {
+	if err := verifyAttachment(input, info, [16]byte(encodedHash.Sum(nil)), response.Header); err != nil {
 		release()
-		return info, nil, refusalError{fmt.Errorf("attachment %q has digest %s, expected %s", input.Name, document.AppendDigest(nil, info.MD5), input.Digest)}
+		return info, nil, refusalError{err}
 	}
 	return info, release, nil
+}
+
+// verifyAttachment compares a download, whose encoded bytes have encodedMD5, with input.
+func verifyAttachment(input *document.AttachmentInput, info blob.Info, encodedMD5 [16]byte, header http.Header) error {
+	expected, hasDigest := document.ParseDigest(input.Digest)
+	switch {
+	case !hasDigest || expected == info.MD5 || expected == encodedMD5:
+		return nil
+	case getContentDigest(input) == expected:
+		return fmt.Errorf("attachment %q has digest %s, expected %s", input.Name, document.AppendDigest(nil, info.MD5), input.Digest)
+	// Behind a proxy that removes Accept-Encoding, the bytes that the digest covers do not arrive.
+	case info.Length == input.Length:
+		return nil
+	// CouchDB does not know the decoded length of what a client has uploaded gzipped. Its ETag is the digest.
+	case input.Length == input.EncodedLength && strings.Contains(header.Get("ETag"), strings.TrimPrefix(input.Digest, "md5-")):
+		return nil
+	}
+	return fmt.Errorf("attachment %q has %d bytes after decoding, expected %d", input.Name, info.Length, input.Length)
 }

@@ -40,7 +40,7 @@ func (w *feedWitness) addChanges(changes []change) {
 
 // addNewestChanges adds changes that a filter may have hidden, but whose sequences a rollback would reissue.
 func (w *feedWitness) addNewestChanges(ctx context.Context) error {
-	newest, err := w.remote.readChanges(ctx, request{method: http.MethodGet, path: "/_changes", query: url.Values{"descending": {"true"}, "limit": {"100"}, "style": {"all_docs"}}}, nil)
+	newest, err := w.remote.readChanges(ctx, request{method: http.MethodGet, path: "/_changes", query: url.Values{"descending": {"true"}, "style": {"all_docs"}}}, nil, 100)
 	w.addChanges(newest.changes)
 	return err
 }

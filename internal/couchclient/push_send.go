@@ -44,26 +44,28 @@ func (p *pusher) sendBatch(ctx context.Context, revisions []*outgoingRevision, r
 		return err
 	}
 	return runTransfers(ctx, p.transfers, withAttachments, func(ctx context.Context, revision *outgoingRevision) error {
-		held, err := p.listHeldAttachments(ctx, revision)
+		err := p.remote.retryTransfer(ctx, func() error { return p.sendRevision(ctx, revision) })
 		if err == nil {
-			err = retryThrottled(ctx, func() error { return p.sendWithAttachments(ctx, revision, held) })
-		}
-		if status := remote.GetStatusCode(err); status == http.StatusPreconditionFailed || status == http.StatusInternalServerError {
-			// The target could not resolve a stub, or its validation function has failed.
-			err = retryThrottled(ctx, func() error { return p.sendWithAttachments(ctx, revision, nil) })
-		}
-		switch {
-		case err == nil:
 			result.addWritten(1)
-		case isContentRefusal(err), remote.GetStatusCode(err) == http.StatusForbidden, remote.GetStatusCode(err) == http.StatusUnauthorized,
-			remote.GetStatusCode(err) == http.StatusInternalServerError,
-			errors.Is(err, store.ErrCorruption), errors.Is(err, blob.ErrCorruption), errors.Is(err, store.ErrNotDownloaded), errors.Is(err, blob.ErrUnavailable):
-			result.addFailure(revision.id, revision.leaf.ID.String(), err)
-		default:
-			return err
 		}
-		return nil
+		return result.recordRefusal(revision.id, revision.leaf.ID.String(), err)
 	})
+}
+
+// sendRevision makes one attempt to send a revision with attachments. Content that is unreadable here is a refusalError.
+func (p *pusher) sendRevision(ctx context.Context, revision *outgoingRevision) error {
+	held, err := p.listHeldAttachments(ctx, revision)
+	if err == nil {
+		err = RetryThrottled(ctx, func() error { return p.sendWithAttachments(ctx, revision, held) })
+	}
+	if status := remote.GetStatusCode(err); len(held) > 0 && (status == http.StatusPreconditionFailed || status == http.StatusInternalServerError) {
+		// The target could not resolve a stub, or its validation function has failed.
+		err = RetryThrottled(ctx, func() error { return p.sendWithAttachments(ctx, revision, nil) })
+	}
+	if errors.Is(err, store.ErrCorruption) || errors.Is(err, blob.ErrCorruption) || errors.Is(err, store.ErrNotDownloaded) || errors.Is(err, blob.ErrUnavailable) {
+		return refusalError{err}
+	}
+	return err
 }
 
 // isContentRefusal reports whether the server refused a request because of a document in it.
@@ -173,14 +175,15 @@ func (p *pusher) sendWithAttachments(ctx context.Context, revision *outgoingRevi
 			return fmt.Errorf("open attachment %q: %w", attachment.Name, err)
 		}
 		defer content.Close()
-		addBytes(fmt.Appendf(nil, "\r\n--%s\r\n\r\n", boundary))
+		addBytes(fmt.Appendf(nil, "\r\n--%s\r\n%s", boundary, document.FormatPartHeader(attachment)))
 		parts, length = append(parts, content), length+attachment.Length
 	}
+	var reply any // PouchDB Server's is an array. findUnconfirmedRevisions verifies the write.
 	if len(parts) == 1 {
-		return p.remote.exchangeJSON(ctx, specification.withJSON(encoded), nil, &struct{}{})
+		return p.remote.exchangeJSON(ctx, specification.withJSON(encoded), nil, &reply)
 	}
 	addBytes(fmt.Appendf(nil, "\r\n--%s--", boundary))
 	specification.headers = http.Header{"Content-Type": {`multipart/related; boundary="` + boundary + `"`}}
 	specification.body, specification.length = io.MultiReader(parts...), length
-	return p.remote.exchangeJSON(ctx, specification, nil, &struct{}{})
+	return p.remote.exchangeJSON(ctx, specification, nil, &reply)
 }

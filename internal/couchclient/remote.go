@@ -75,7 +75,7 @@ func (r *remoteDatabase) sendRequest(ctx context.Context, specification request)
 	if specification.body != nil {
 		return r.sendRequestOnce(ctx, specification)
 	}
-	err = retryThrottled(ctx, func() error {
+	err = RetryThrottled(ctx, func() error {
 		if specification.content != nil {
 			specification.body = bytes.NewReader(specification.content)
 		}

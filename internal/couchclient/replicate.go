@@ -64,6 +64,9 @@ func newReplication(options Options) (*replication, error) {
 	if err != nil {
 		return nil, err
 	}
+	if options.Locks == nil {
+		options.Locks = new(SessionLocks)
+	}
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
@@ -79,7 +82,7 @@ func newReplication(options Options) (*replication, error) {
 func (r *replication) runSessions(ctx context.Context) error {
 	for attemptCount := 1; ; attemptCount++ {
 		writtenBefore, started := r.statistics.DocumentsWritten, time.Now()
-		err := r.runSession(ctx)
+		err := r.Locks.runExclusively(ctx, r.checkpointID, r.Continuous, r.runSession)
 		if err == nil {
 			return nil
 		}

@@ -44,6 +44,8 @@ type page struct {
 	// last is set if the page reached the end of the feed.
 	last         bool
 	pendingCount *int64
+	// isFull tells that a remote feed has returned as many rows as were requested.
+	isFull bool
 	// retry marks the page made of the failures of earlier sessions.
 	retry bool
 }
@@ -170,9 +172,11 @@ type refusalError struct{ error }
 
 func (r refusalError) Unwrap() error { return r.error }
 
+func isRefusal(err error) bool { return errors.As(err, new(refusalError)) }
+
 // recordRefusal records err and returns nil if it is a refusal. Otherwise it returns err.
 func (r *pageResult) recordRefusal(id, revision string, err error) error {
-	if _, ok := errors.AsType[refusalError](err); !ok {
+	if !isRefusal(err) {
 		return err
 	}
 	r.addFailure(id, revision, err)

@@ -1,18 +1,20 @@
 package couchclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
 	"time"
 
 	"github.com/portmere/coppice/internal/backoff"
+	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/remote"
 )
 
-// retryThrottled repeats send while the server answers 429, for up to stallTimeout. A new session would
+// RetryThrottled repeats send while the server answers 429, for up to stallTimeout. A new session would
 // instead repeat every request since the checkpoint, and exceed the rate limit again.
-func retryThrottled(ctx context.Context, send func() error) error {
+func RetryThrottled(ctx context.Context, send func() error) error {
 	deadline := time.Now().Add(stallTimeout)
 	for attemptCount := 1; ; attemptCount++ {
 		err := send()
@@ -30,6 +32,46 @@ func retryThrottled(ctx context.Context, send func() error) error {
 			return context.Cause(ctx)
 		}
 	}
+}
+
+// RetryTransient repeats run like the sessions of a one-shot replication, unless isPermanent accepts its error.
+func RetryTransient(ctx context.Context, isPermanent func(error) bool, run func() error) error {
+	for attemptCount := 1; ; attemptCount++ {
+		err := run()
+		if err == nil || attemptCount == maxAttemptCount || !isTransient(err) || isPermanent(err) {
+			return err
+		}
+		if !notify.Sleep(ctx, generateRetryDelay(attemptCount)) {
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// retryTransfer repeats transfer, whose requests concern one revision. It decides whose failure an error is: it returns a
+// refusalError if the server has answered for the database after each attempt. Any other error ends the session.
+func (r *remoteDatabase) retryTransfer(ctx context.Context, transfer func() error) error {
+	var sessionError error
+	internalErrorCount := 0
+	err := RetryTransient(ctx, func(err error) bool {
+		// CouchDB answers 500 for a failed validation function or an unreadable file, which no delay cures.
+		return sessionError != nil || isRefusal(err) || internalErrorCount > 1
+	}, func() error {
+		err := transfer()
+		switch status := remote.GetStatusCode(err); {
+		case err == nil || isRefusal(err):
+		case status == http.StatusTooManyRequests || errors.Is(err, errQuorumMissed):
+			sessionError = err
+		default:
+			if sessionError = r.verifyExists(ctx, false); status == http.StatusInternalServerError {
+				internalErrorCount++
+			}
+		}
+		return err
+	})
+	if err == nil || sessionError != nil || ctx.Err() != nil {
+		return cmp.Or(sessionError, err)
+	}
+	return refusalError{err}
 }
 
 func generateRetryDelay(attemptCount int) time.Duration {

@@ -55,7 +55,7 @@ func (h *documentReader) getAttachment() error {
 			return err
 		}
 		h.cleanups = append(h.cleanups, h.handle.Database().Blobs().Protect(attachment.SHA256))
-		header.Set("Content-Type", getSafeContentType(attachment))
+		header.Set("Content-Type", document.GetSafeContentType(attachment))
 		header.Set("Etag", `"`+base64.StdEncoding.EncodeToString(attachment.MD5[:])+`"`)
 		return nil
 	}); err != nil {

@@ -20,7 +20,6 @@ import (
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/store"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/objecttest"
 	"github.com/portmere/coppice/test/require"
 )
@@ -130,7 +129,6 @@ func TestRepeatedInlineAttachmentNeedsNoBucket(t *testing.T) {
 }
 
 func TestReplicationRepeatsAThrottledProbe(t *testing.T) {
-	knownbug.ExpectFailure(t, 783, "HTTP 429")
 	source, target := startTestServer(t), startTestServer(t)
 	source.put("/db/order", `{}`)
 	var hasThrottled atomic.Bool
@@ -146,7 +144,6 @@ func TestReplicationRepeatsAThrottledProbe(t *testing.T) {
 }
 
 func TestReplicationToleratesAWebPageAtTheRootPath(t *testing.T) {
-	knownbug.ExpectFailure(t, 784, "invalid character '<'")
 	source, target := startTestServer(t), startTestServer(t)
 	source.put("/db/order", `{}`)
 	sourceURL := source.startInterceptingProxy(func(w http.ResponseWriter, r *http.Request) bool {
@@ -161,7 +158,6 @@ func TestReplicationToleratesAWebPageAtTheRootPath(t *testing.T) {
 
 // A replication of the same endpoints runs during each attempt of the first one. The header does not affect the checkpoint.
 func TestOverlappingReplicationsSucceed(t *testing.T) {
-	knownbug.ExpectFailure(t, 785, "the remote checkpoint changed during the session")
 	source, target := startTestServer(t), startTestServer(t)
 	var overlapping sync.WaitGroup
 	defer overlapping.Wait()
@@ -178,7 +174,7 @@ func TestOverlappingReplicationsSucceed(t *testing.T) {
 		})
 		select {
 		case <-done:
-		case <-time.After(testTimeout / 3): // A correct server may make the later call wait for the first.
+		case <-time.After(time.Second): // A correct server may make the later call wait for the first.
 		}
 		return false
 	})
@@ -186,7 +182,6 @@ func TestOverlappingReplicationsSucceed(t *testing.T) {
 }
 
 func TestOneShotReplicationOutlastsItsClientConnection(t *testing.T) {
-	knownbug.ExpectFailure(t, 786, "GET /db/order : status 404")
 	source, target := startTestServer(t), startTestServer(t)
 	source.put("/db/order", `{}`)
 	// net/http cancels the context of a request when its client disconnects.

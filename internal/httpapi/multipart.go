@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"io"
-	"mime"
 	"mime/multipart"
 	"strconv"
 
@@ -36,25 +35,11 @@ func (r *documentRenderer) appendRelatedParts(d *store.Document, leaf *revtree.L
 		if !render.IncludeData(attachment) {
 			continue
 		}
-		r.appendText("\r\n--" + boundary + "\r\nContent-Disposition: " + formatDisposition(attachment.Name))
-		r.appendText("\r\nContent-Type: " + getSafeContentType(attachment))
-		r.appendText("\r\nContent-Length: " + strconv.FormatInt(attachment.Length, 10) + "\r\n\r\n")
+		r.appendText("\r\n--" + boundary + "\r\n" + document.FormatPartHeader(attachment))
 		r.insertBlob(len(r.buffer), r.handle, d.ID, attachment, false)
 	}
 	r.appendText("\r\n--" + boundary + "--")
 	return nil
-}
-
-func formatDisposition(name string) string {
-	return mime.FormatMediaType("attachment", map[string]string{"filename": name})
-}
-
-// getSafeContentType returns a content type that can stand in a header, whichever peer supplied it.
-func getSafeContentType(attachment revtree.Attachment) string {
-	if attachment.ContentType == "" || document.ValidateAttachment("name", attachment.ContentType, 0) != nil {
-		return document.DefaultContentType
-	}
-	return attachment.ContentType
 }
 
 // multipartRevisionsEncoder writes a multipart/mixed body with one part per revision.

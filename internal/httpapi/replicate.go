@@ -2,8 +2,10 @@ package httpapi
 
 import (
 	"cmp"
+	"context"
 	"encoding/base64"
 	"fmt"
+	"log/slog"
 	"maps"
 	"net/http"
 	"slices"
@@ -128,7 +130,7 @@ func (h *syncHandler) postReplication() error {
 	if body.Cancel {
 		return h.cancelReplication(request.ID())
 	}
-	result, err := h.server.node.Replications().Run(h.request.Context(), request)
+	result, err := h.runReplication(request)
 	if err != nil {
 		return classifySyncError(err)
 	}
@@ -145,6 +147,44 @@ func (h *syncHandler) postReplication() error {
 		Result  tasks.Result   `json:",embed"`
 		History []tasks.Result `json:"history"` // where CouchDB reports the counts
 	}{true, result, []tasks.Result{result}})
+}
+
+// runReplication waits for the result of request while the client is connected. The replication ends
+// with the caller's access, but not with the connection: its result is then logged.
+func (h *syncHandler) runReplication(request adhoc.Request) (tasks.Result, error) {
+	requestContext, replications := h.request.Context(), h.server.node.Replications()
+	if request.Continuous {
+		return replications.Run(requestContext, request)
+	}
+	ctx, cancel := context.WithoutCancel(requestContext), func() {}
+	if h.needsBinding() {
+		ctx, cancel = h.bindToAccess(ctx)
+	}
+	type outcome struct {
+		result tasks.Result
+		err    error
+	}
+	outcomes, logger := make(chan outcome), h.server.options.Logger
+	go func() {
+		defer cancel()
+		result, err := replications.Run(ctx, request)
+		select {
+		case outcomes <- outcome{result, err}:
+		case <-requestContext.Done():
+			level := slog.LevelInfo
+			if err != nil || result.WriteFailures > 0 {
+				level = slog.LevelWarn
+			}
+			logger.Log(ctx, level, "replication ended after its request", "replication_id", request.ID(),
+				"docs_written", result.DocumentsWritten, "doc_write_failures", result.WriteFailures, "error", err)
+		}
+	}()
+	select {
+	case finished := <-outcomes:
+		return finished.result, finished.err
+	case <-requestContext.Done():
+		return tasks.Result{}, context.Cause(requestContext)
+	}
 }
 
 func (h *syncHandler) cancelReplication(id string) error {

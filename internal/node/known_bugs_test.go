@@ -11,7 +11,6 @@ import (
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/node/adhoc"
 	"github.com/portmere/coppice/internal/store"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -79,7 +78,6 @@ func (f meteredFile) Close() error {
 }
 
 func TestContinuousReplicationResumesAfterItsLocalDatabaseIsRecreated(t *testing.T) {
-	knownbug.ExpectFailure(t, 787, "hub holds generations []")
 	runFleetTest(t, func(t *testing.T, f *fleet) {
 		hub := f.add("hub", node.RoleHub, node.Link{})
 		source, err := hub.Store().CreateDatabase("source")

@@ -309,6 +309,12 @@ func TestContinuousReplicationSurvivesRestart(t *testing.T) {
 		_, err := hub.Replications().Run(t.Context(), request)
 		require.NoError(t, errors.Join(err, hub.Store().DeleteDatabase(databaseName)))
 		waitUntilQuiescent()
+		requireTasksAfterCrash(hub.copyDisk(), 1) // It waits for its database.
+		waitUntilQuiescent()
+		if task := hub.Tasks()[0]; task.Error == "" {
+			t.Errorf("the task is %+v, expected an error for its missing source", task)
+		}
+		require.NoError(t, hub.Replications().Cancel(request.ID()))
 		requireTasksAfterCrash(hub.copyDisk(), 0)
 	})
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -15,18 +16,40 @@ var compressedTypePrefixes = []string{"text/", "application/javascript", "applic
 func resolveEncodedStubs(edit *Edit, parent *revtree.Leaf, state *revtree.State) *Edit {
 	resolved := edit
 	for index, stub := range edit.AttachmentStubs {
-		kept, found := FindStub(AttachmentStub{Name: stub.Name, RevisionPosition: stub.StatedPosition}, []*revtree.Leaf{parent})
-		isCompressed := func(prefix string) bool { return strings.HasPrefix(kept.ContentType, prefix) }
-		if !found || stub.StatedPosition == 0 || stub.StatedLength != kept.Length || stub.MD5 == kept.MD5 || !slices.ContainsFunc(compressedTypePrefixes, isCompressed) {
+		kept, found := FindStub(AttachmentStub{Name: stub.Name}, []*revtree.Leaf{parent})
+		if !found || !isContentAtPosition(state, kept, cmp.Or(stub.RevisionPosition, stub.StatedPosition)) {
 			continue
 		}
-		if _, isHeld := FindStub(stub, state.Leaves()); !isHeld {
-			if resolved == edit {
-				resolved = new(*edit)
-				resolved.AttachmentStubs = slices.Clone(edit.AttachmentStubs)
+		isCompressed := func(prefix string) bool { return strings.HasPrefix(kept.ContentType, prefix) }
+		if isMarkedEncoded := stub.RevisionPosition != 0; !isMarkedEncoded {
+			if stub.StatedLength != kept.Length || stub.MD5 == kept.MD5 || !slices.ContainsFunc(compressedTypePrefixes, isCompressed) {
+				continue
 			}
-			resolved.AttachmentStubs[index] = AttachmentStub{Name: stub.Name}
+			if _, isHeld := FindStub(stub, state.Leaves()); isHeld {
+				continue
+			}
 		}
+		if resolved == edit {
+			resolved = new(*edit)
+			resolved.AttachmentStubs = slices.Clone(edit.AttachmentStubs)
+		}
+		resolved.AttachmentStubs[index] = AttachmentStub{Name: stub.Name}
 	}
 	return resolved
+}
+
+// isContentAtPosition tells whether position identifies the content of kept. correctRevisionPositions may have raised
+// the position of kept above CouchDB's, so a lower one counts if every leaf that has it, and at least one, has that content.
+func isContentAtPosition(state *revtree.State, kept revtree.Attachment, position uint64) (isIdentified bool) {
+	if position == 0 || position >= kept.RevisionPosition {
+		return position != 0 && position == kept.RevisionPosition
+	}
+	for _, leaf := range state.Leaves() {
+		if other, found := FindStub(AttachmentStub{Name: kept.Name, RevisionPosition: position}, []*revtree.Leaf{leaf}); found {
+			if isIdentified = other.SHA256 == kept.SHA256; !isIdentified {
+				break
+			}
+		}
+	}
+	return isIdentified
 }

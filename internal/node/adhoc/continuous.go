@@ -202,7 +202,7 @@ func (m *Manager) startContinuousReplication(stored storedReplication, isResumed
 }
 
 // runContinuousReplication repeats the steps that precede a session, such as finding out what
-// kind of server an endpoint is. A deleted local database ends the replication.
+// kind of server an endpoint is. It waits for a missing database, local or remote, to be created again.
 func (m *Manager) runContinuousReplication(ctx context.Context, r *replication) error {
 	for {
 		var err error
@@ -220,7 +220,7 @@ func (m *Manager) runContinuousReplication(ctx context.Context, r *replication) 
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		if isPermanent(err) && !replicate.IsRefusal(err) {
+		if isPermanent(err) && !replicate.IsRefusal(err) && !errors.Is(err, store.ErrDatabaseNotFound) {
 			return err
 		}
 		r.update(func(task *tasks.Task) { task.RecordFailure(fmt.Sprint(err)) })

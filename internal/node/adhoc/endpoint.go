@@ -11,6 +11,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/portmere/coppice/internal/couchclient"
 	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
@@ -115,24 +119,37 @@ func (m *Manager) probeServer(ctx context.Context, e *resolvedEndpoint, create b
 			Name string `json:"name"`
 		} `json:"vendor"`
 	}
-	// A proxy may expose only the database; it is then treated as CouchDB.
-	if err := m.callServer(ctx, e, http.MethodGet, "", "", &welcome); err != nil && !replicate.IsRefusal(err) {
-		return false, err
-	}
 	var info struct {
 		Cluster struct {
 			ShardCount int `json:"q"`
 		} `json:"cluster"`
 	}
 	err = m.callServer(ctx, e, http.MethodGet, escapedName, "", &info)
-	// The hubs of a sharded database serve it only by CouchDB's protocol, even to themselves.
-	e.isCoppice = welcome.Vendor.Name == "Coppice" && info.Cluster.ShardCount == 0
 	if create && remote.GetStatusCode(err) == http.StatusNotFound {
 		if err = m.callServer(ctx, e, http.MethodPut, escapedName, "", new(struct{})); remote.GetStatusCode(err) == http.StatusPreconditionFailed {
 			err = nil
 		}
 	}
+	if err == nil {
+		// A server without a welcome is treated as CouchDB.
+		err = m.probeOptionalPath(ctx, e, "", &welcome)
+	}
+	// The hubs of a sharded database serve it only by CouchDB's protocol, even to themselves.
+	e.isCoppice = welcome.Vendor.Name == "Coppice" && info.Cluster.ShardCount == 0
 	return welcome.Instance == m.options.InstanceID && e.isCoppice, err
+}
+
+// probeOptionalPath reads a path outside the database, which has just answered. A proxy may refuse
+// that path or give it to another application, so only the lack of any response is an error.
+func (m *Manager) probeOptionalPath(ctx context.Context, e *resolvedEndpoint, escapedPath string, reply any) error {
+	isForeign := func(err error) bool {
+		return errors.As(err, new(*jsontext.SyntacticError)) || errors.As(err, new(*json.SemanticError))
+	}
+	err := couchclient.RetryTransient(ctx, isForeign, func() error { return m.callServer(ctx, e, http.MethodGet, escapedPath, "", reply) })
+	if isForeign(err) || remote.GetStatusCode(err) != 0 {
+		return nil
+	}
+	return err
 }
 
 // probeAdmin tells whether the credential of e is that of a server admin.
@@ -142,9 +159,7 @@ func (m *Manager) probeAdmin(ctx context.Context, e *resolvedEndpoint) (isAdmin 
 			Roles []string `json:"roles"`
 		} `json:"userCtx"`
 	}
-	if err = m.callServer(ctx, e, http.MethodGet, "_session", "", &session); replicate.IsRefusal(err) {
-		return false, nil // A proxy may not expose the path.
-	}
+	err = m.probeOptionalPath(ctx, e, "_session", &session)
 	return slices.Contains(session.User.Roles, "_admin"), err
 }
 
@@ -153,16 +168,18 @@ func (m *Manager) callServer(ctx context.Context, e *resolvedEndpoint, method, e
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, method, address+"/"+escapedPath, strings.NewReader(body))
-	if err != nil {
-		return err
-	}
-	request.Header = header
-	response, err := m.options.HTTPClient.Do(request)
-	if err != nil {
-		return err
-	}
-	return remote.DecodeReply(response, 1<<20, reply)
+	return couchclient.RetryThrottled(ctx, func() error {
+		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+		defer cancel()
+		request, err := http.NewRequestWithContext(ctx, method, address+"/"+escapedPath, strings.NewReader(body))
+		if err != nil {
+			return err
+		}
+		request.Header = header
+		response, err := m.options.HTTPClient.Do(request)
+		if err != nil {
+			return err
+		}
+		return remote.DecodeReply(response, 1<<20, reply)
+	})
 }

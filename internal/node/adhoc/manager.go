@@ -3,12 +3,14 @@
 package adhoc
 
 import (
+	"crypto/sha256"
 	"errors"
 	"log/slog"
 	"maps"
 	"slices"
 	"sync"
 
+	"github.com/portmere/coppice/internal/couchclient"
 	"github.com/portmere/coppice/internal/node/supervisor"
 	"github.com/portmere/coppice/internal/node/tasks"
 	"github.com/portmere/coppice/internal/remote"
@@ -54,13 +56,21 @@ type Manager struct {
 	// the formatting of the filters. configurationMutex guards it.
 	storedKeys map[string][]string
 
+	sessionLocks couchclient.SessionLocks
+	// oneShotMutex guards latestRuns, which has the newest unfinished run by the hash of its request. It precedes mutex.
+	oneShotMutex sync.Mutex
+	latestRuns   map[[sha256.Size]byte]*oneShotRun
+
 	mutex        sync.Mutex
 	replications map[string]*replication
 }
 
 // NewManager returns a manager without replications; see Resume.
 func NewManager(options Options) *Manager {
-	return &Manager{options: options, configurationMutex: make(chan struct{}, 1), replications: make(map[string]*replication)}
+	return &Manager{
+		options: options, configurationMutex: make(chan struct{}, 1),
+		latestRuns: make(map[[sha256.Size]byte]*oneShotRun), replications: make(map[string]*replication),
+	}
 }
 
 func (m *Manager) lockConfiguration() (unlock func()) {

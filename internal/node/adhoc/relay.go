@@ -140,8 +140,8 @@ func markRelayUse(database *store.Database) error {
 func (m *Manager) countReplications(id string) (count int) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for key := range m.replications {
-		if strings.HasPrefix(key, id) {
+	for key, r := range m.replications {
+		if strings.HasPrefix(key, id) && !r.isQueued.Load() {
 			count++
 		}
 	}

@@ -94,6 +94,8 @@ type replication struct {
 	nonce string
 	// isVerified tells that no endpoint has the cancellation marker of nonce.
 	isSuspended, isVerified atomic.Bool
+	// isQueued tells that a one-shot replication has not started.
+	isQueued atomic.Bool
 	// isResumed tells that the request was stored before the node started. Manager.configurationMutex guards it.
 	isResumed bool
 
@@ -137,10 +139,7 @@ func (m *Manager) Run(ctx context.Context, request Request) (tasks.Result, error
 	if request.Continuous {
 		return tasks.Result{ID: request.ID()}, m.addContinuousReplication(ctx, request)
 	}
-	ctx, r, unregister := m.registerReplication(ctx, request)
-	defer unregister()
-	err = m.options.Supervisor.RunOnline(ctx, func(ctx context.Context) error { return m.runReplication(ctx, r) })
-	return r.getTask().Result, err
+	return m.runOneShot(ctx, request)
 }
 
 // registerReplication lists request among the tasks until unregister, which is idempotent.
@@ -153,6 +152,7 @@ func (m *Manager) registerReplication(ctx context.Context, request Request) (_ c
 	}}
 	if !request.Continuous {
 		key = fmt.Sprintf("%s %p", key, r)
+		r.isQueued.Store(true)
 	}
 	ctx, r.cancel = notify.BindContext(ctx, m.options.Supervisor.Lifetime())
 	m.mutex.Lock()

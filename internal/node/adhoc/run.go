@@ -43,7 +43,13 @@ func (m *Manager) runReplication(ctx context.Context, r *replication) error {
 	if err := m.transferWithoutProbe(ctx, r); !errors.Is(err, errProbeNeeded) {
 		return err
 	}
-	source, target, err := m.resolveEndpoints(ctx, r.request)
+	var source, target resolvedEndpoint
+	// A continuous replication has a loop of its own, which shows each error in its task.
+	isFinal := func(err error) bool { return r.request.Continuous || isPermanent(err) }
+	err := couchclient.RetryTransient(ctx, isFinal, func() (err error) {
+		source, target, err = m.resolveEndpoints(ctx, r.request)
+		return err
+	})
 	if err != nil {
 		return err
 	}
@@ -88,7 +94,7 @@ func (m *Manager) transfer(ctx context.Context, source, target resolvedEndpoint,
 		Local: handle, LocalID: m.options.Store.UUID(), RemoteURL: other.URL, Headers: other.Headers, Client: m.options.HTTPClient.Client,
 		Push: push, Continuous: request.Continuous, CreateTarget: request.CreateTarget,
 		Channels: request.Channels, DocumentIDs: request.DocumentIDs, Selector: request.Selector,
-		OnProgress: record, Logger: m.options.Logger,
+		Locks: &m.sessionLocks, OnProgress: record, Logger: m.options.Logger,
 	})
 	record(statistics)
 	return err
