@@ -222,11 +222,26 @@ func (a *Authenticator) Revoke(name string, force bool) error {
 	addUpdate(&batch, previous.revocation, revocationRecord{
 		EnrolledBefore: cutoff, IsFinal: true, FinalRevocations: previous.revocation.value.FinalRevocations.Advance(a.replica.getWriterID()),
 	})
+	// A revoked depot stays a member, because the servers of its groups hold the channels of its clients through it.
+	if previous.credential.value.Role == RoleTablet {
+		a.addMemberRemoval(&batch, name, cutoff)
+	}
 	if err := a.replica.commit(&batch); err != nil {
 		return err
 	}
 	a.options.Logger.Info("revoked credential", "name", name)
 	return nil
+}
+
+// addMemberRemoval ends what the servers of name's groups read for it. The record precedes cutoff, and so every later credential of the name.
+func (a *Authenticator) addMemberRemoval(batch *recordBatch, name string, cutoff int64) {
+	// An unreadable record must not prevent the revocation, and adds no channel.
+	membership, _ := readRecord[groupRecord](a.replica.handle.Load(), memberPrefix+name)
+	if removed := membership.value.Definition; membership.exists() && !removed.IsRemoved {
+		removed.IsRemoved = true
+		updatedAt := max(cutoff-1, membership.value.UpdatedAt)
+		addUpdate(batch, membership, groupRecord{membership.value.Replace(removed, updatedAt, updatedAt-FormerGrantLifetime.Milliseconds())})
+	}
 }
 
 // CredentialInfo describes the latest credential of a name.

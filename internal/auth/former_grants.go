@@ -121,8 +121,7 @@ func (a *Authenticator) ListFormerAccess(database string, current store.Access) 
 	if len(replaced) == 0 {
 		return nil, nil
 	}
-	current.KeyID = ""
-	if latest, _ := a.resolveCredential(current.Name, stored).Access(database); !reflect.DeepEqual(latest, current) {
+	if latest, _ := a.resolveCredential(current.Name, stored).Access(database); !hasSameRights(latest, current) {
 		return nil, nil
 	}
 	var former []FormerAccess
@@ -132,4 +131,10 @@ func (a *Authenticator) ListFormerAccess(database string, current store.Access) 
 		}
 	}
 	return former, nil
+}
+
+// hasSameRights ignores the signing key. An empty list equals nil, which it replaces in an access that a hub has forwarded to a shard.
+func hasSameRights(left, right store.Access) bool {
+	return left.ReadAll == right.ReadAll && left.WriteAll == right.WriteAll && left.Tier == right.Tier && left.CanAssign == right.CanAssign &&
+		slices.Equal(left.Read, right.Read) && slices.Equal(left.Write, right.Write)
 }

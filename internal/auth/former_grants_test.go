@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/go-json-experiment/json"
+
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/bubbletest"
 	"github.com/portmere/coppice/test/require"
@@ -107,5 +109,27 @@ func TestRepeatedReplacementAfterARestoreKeepsFormerGrants(t *testing.T) {
 				t.Errorf("isRevoked=%t: ListFormerAccess() = %v, %v, expected %d elements", isRevoked, former, err, expectedCount)
 			}
 		})
+	}
+}
+
+// A hub forwards an access to a shard as JSON, which turns a nil list of channels into an empty one.
+func TestFormerGrantsApplyToAForwardedAccess(t *testing.T) {
+	hub := openAuthenticator(t, Options{})
+	for name, grants := range map[string]Grants{
+		"viewer":   {"orders": {Read: []string{"crew-1"}}},
+		"foreman":  {"orders": {Read: []string{AllChannels}, Write: []string{"crew-2"}}},
+		"stranger": {"other": {Read: []string{"crew-1"}}},
+	} {
+		issueToken(t, hub, name)
+		issued, err := hub.Issue(IssueRequest{Credentials: []Credential{{Name: name, Grants: grants}}, Replace: true})
+		require.NoError(t, err)
+		access, _ := requireValidToken(t, hub, issued[0].Token).Access("orders")
+		encoded, err := json.Marshal(access)
+		require.NoError(t, err)
+		var forwarded store.Access
+		require.NoError(t, json.Unmarshal(encoded, &forwarded))
+		if former, err := hub.ListFormerAccess("orders", forwarded); err != nil || len(former) != 1 {
+			t.Errorf("ListFormerAccess() of %s = %v, %v, expected one access", name, former, err)
+		}
 	}
 }

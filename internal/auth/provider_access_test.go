@@ -83,3 +83,13 @@ func TestProviderWithdrawsItsLastKey(t *testing.T) {
 	p.hub.refreshProviderKeys(t.Context())
 	require.ErrorIs(t, p.verifyToken(token), ErrUnauthorized)
 }
+
+func TestTokensOfARemovedProviderStayRevokedWhenItIsSetAgain(t *testing.T) {
+	p := startTestProvider(t, 0)
+	token := p.issueToken(t, -time.Minute)
+	require.NoError(t, p.verifyToken(token))
+	require.NoError(t, p.hub.RemoveProvider("company"))
+	require.NoError(t, p.hub.PutProvider(t.Context(), "company", provider.Settings{Issuer: p.issuer, Audience: "coppice"}))
+	require.ErrorIs(t, p.verifyToken(token), ErrRevoked)
+	require.NoError(t, p.verifyToken(p.issueToken(t, time.Minute)))
+}

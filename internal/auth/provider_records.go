@@ -104,10 +104,17 @@ func (a *Authenticator) PutProvider(ctx context.Context, name string, settings p
 	})
 }
 
-// RemoveProvider ends the access and the sessions of the provider's users.
+// RemoveProvider ends the sessions of the provider's users, and revokes the tokens that it has issued so far.
 func (a *Authenticator) RemoveProvider(name string) error {
 	return a.updateRecords(func(batch *recordBatch) error {
-		return a.addProviderUpdate(batch, name, providerRecord{IsRemoved: true})
+		if err := a.addProviderUpdate(batch, name, providerRecord{IsRemoved: true}); err != nil {
+			return err
+		}
+		// The revocation outlasts a later PutProvider.
+		revocation, err := readRecord[revocationRecord](a.replica.handle.Load(), revocationPrefix+formatProviderUser(name, allProviderUsers))
+		cutoff := max(time.Now().Add(a.providerClocks.getLead(name)).UnixMilli()+1, revocation.value.EnrolledBefore)
+		addUpdate(batch, revocation, revocationRecord{EnrolledBefore: cutoff, IsFinal: true})
+		return err
 	})
 }
 

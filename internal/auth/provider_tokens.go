@@ -21,7 +21,11 @@ const (
 	maxProviderUserBytes = 255
 	// keyRefreshTimeout bounds how long a request waits for the provider.
 	keyRefreshTimeout = 3 * time.Second
+	// allProviderUsers stands for every user of a provider in the name of a revocation. No token has that name.
+	allProviderUsers = ""
 )
+
+func formatProviderUser(providerName, user string) string { return providerName + ":" + user }
 
 // A providerLogin is a token that verifier has accepted. It is immutable.
 type providerLogin struct {
@@ -109,12 +113,12 @@ func (a *Authenticator) verifyProviderToken(token string) (*Principal, error) {
 		a.providerClocks.observeTime(login.providerName, login.IssuedAt)
 		a.providerLogins.Add(digest, login)
 	}
-	name := login.providerName + ":" + login.Name
+	name, issuedAt := formatProviderUser(login.providerName, login.Name), max(0, login.IssuedAt.UnixMilli())
 	if now := time.Now(); !now.Before(login.ExpiresAt) {
 		return nil, newExpiryError(login.ExpiresAt, now)
 	} else if err := validateRevokedName(name); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnauthorized, err)
-	} else if a.replica.isRevoked(name, max(0, login.IssuedAt.UnixMilli()), nil) {
+	} else if a.replica.isRevoked(name, issuedAt, nil) || a.replica.isRevoked(formatProviderUser(login.providerName, allProviderUsers), issuedAt, nil) {
 		return nil, newRevocationError(name)
 	}
 	// A company's directory has many groups that mean nothing here.

@@ -157,6 +157,7 @@ func (r *replica) getWriterID() string {
 
 // commit signs the updates of batch, writes it durably and applies it to the replica. It requires writeMutex.
 func (r *replica) commit(batch *recordBatch) error {
+	signedByID := make(map[string]statement.Statement, len(batch.updates))
 	for _, update := range batch.updates {
 		var version statement.Version
 		for _, previous := range update.previous.statements {
@@ -166,21 +167,56 @@ func (r *replica) commit(batch *recordBatch) error {
 		if err != nil {
 			return err
 		}
-		batch.addStatements(update.previous, updated.Sign(r.identity.Load().privateKey))
+		signed := updated.Sign(r.identity.Load().privateKey)
+		signedByID[update.previous.id] = signed
+		batch.addStatements(update.previous, signed)
 	}
 	if len(batch.edits) == 0 {
 		return nil
 	}
-	results, err := r.handle.Load().Write(batch.edits)
-	if err != nil {
-		return fmt.Errorf("write to %s: %w", DatabaseName, err)
-	}
-	for index, result := range results {
-		if result.Err != nil {
-			return fmt.Errorf("write %s/%s: %w", DatabaseName, batch.edits[index].ID, result.Err)
+	for attempt, edits := 1, batch.edits; len(edits) > 0; attempt++ {
+		if attempt == maxCommitAttempts {
+			clear(signedByID)
+		}
+		var err error
+		if edits, err = r.writeEdits(edits, signedByID); err != nil {
+			return err
 		}
 	}
 	return r.refresh()
+}
+
+// maxCommitAttempts bounds the writes of one commit. Each repetition follows another replicated change of the same record.
+const maxCommitAttempts = 16
+
+// writeEdits stores edits. writeMutex does not exclude a sync, which may have replaced the leaves of a record since they were read.
+// If signedByID has a statement for that record, the result has the edits that store it beside the replicated one.
+func (r *replica) writeEdits(edits []store.Edit, signedByID map[string]statement.Statement) (remaining []store.Edit, _ error) {
+	handle := r.handle.Load()
+	results, err := handle.Write(edits)
+	if err != nil {
+		return nil, fmt.Errorf("write to %s: %w", DatabaseName, err)
+	}
+	var retry recordBatch
+	isRetried := map[string]bool{}
+	for index, result := range results {
+		id := edits[index].ID
+		signed, isUpdate := signedByID[id]
+		if result.Err == nil || isRetried[id] {
+			continue
+		} else if !isUpdate || !errors.Is(result.Err, store.ErrConflict) {
+			return nil, fmt.Errorf("write %s/%s: %w", DatabaseName, id, result.Err)
+		}
+		stored, err := readStatements(handle, id)
+		if err != nil {
+			return nil, err
+		}
+		// If only the tombstone of a superseded leaf has failed, the statement is stored, and readers ignore that leaf.
+		if isRetried[id] = true; !signed.IsCoveredBy(stored.statements) {
+			retry.addStatements(stored, signed)
+		}
+	}
+	return retry.edits, nil
 }
 
 // scanChanges visits, in pages, the ids of the records that changed after *position, and advances it.

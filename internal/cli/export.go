@@ -119,7 +119,7 @@ func (e *exporter) exportWinners(ctx context.Context) error {
 	if err := e.copyDocuments(ctx, http.MethodGet, e.buildWinnersPath(true), nil, "doc", refuseStubs(func(text []byte) error {
 		lastKey = append(lastKey[:0], getLeafKey(text)...)
 		return e.writeLine(text)
-	})); !mayBeLostContent(err) {
+	})); !needsSmallerRequests(err) {
 		e.isSingleResponse = true
 		return err
 	}

@@ -78,6 +78,9 @@ func mayBeLostContent(err error) bool {
 	return isIncompleteResponse(err) || isLostContent(err) || errors.Is(err, errUnexpectedStub)
 }
 
+// needsSmallerRequests is also true if the server lacks memory, as a sharded hub does for one large row of each shard.
+func needsSmallerRequests(err error) bool { return mayBeLostContent(err) || isMemoryExhausted(err) }
+
 // isLostContent is false for a transient failure, such as an unreachable bucket or upstream.
 func isLostContent(err error) bool {
 	response, ok := errors.AsType[*remote.StatusError](err)
@@ -99,7 +102,7 @@ func (e *exporter) exportPage(ctx context.Context, ids []string, readLeaves leaf
 		}
 		return writeLeaf(text)
 	}
-	if err := readLeaves(ctx, ids, true, refuseStubs(writeLeaf)); !mayBeLostContent(err) || len(ids) == 0 {
+	if err := readLeaves(ctx, ids, true, refuseStubs(writeLeaf)); !needsSmallerRequests(err) || len(ids) == 0 {
 		return err
 	}
 	lastID, err := decodeLeafID(lastKey)

@@ -146,7 +146,7 @@ func retryWhileBusy(ctx context.Context, send func() error) error {
 	delays := backoff.Backoff{Min: 100 * time.Millisecond, Max: 4 * time.Second}
 	for retryCount := 0; ; retryCount++ {
 		err := send()
-		if failure, _ := errors.AsType[*remote.StatusError](err); failure == nil || failure.Reason != remote.ReasonMemoryExhausted || retryCount == maxRetryCount {
+		if !isMemoryExhausted(err) || retryCount == maxRetryCount {
 			return err
 		}
 		if !notify.Sleep(ctx, delays.ComputeDelay(retryCount)) {
@@ -256,4 +256,9 @@ func (b *importBatch) writeEntries(ctx context.Context, entries []*importEntry, 
 		entries[index].refusal = row
 	}
 	return nil
+}
+
+func isMemoryExhausted(err error) bool {
+	failure, _ := errors.AsType[*remote.StatusError](err)
+	return failure != nil && failure.Reason == remote.ReasonMemoryExhausted
 }

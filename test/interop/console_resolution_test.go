@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/cluster"
+	"github.com/portmere/coppice/test/knownbug"
 )
 
 func TestConsoleResolution(t *testing.T) {
@@ -17,4 +18,11 @@ func TestConsoleInbox(t *testing.T) {
 	t.Parallel()
 	hub := startNode(t, "hub-west", "hub", func(*cluster.Node) {})
 	runJavaScriptTests(t, newCoppiceServer(hub), "console_inbox.test.js", "SCREENSHOT_DIRECTORY="+*screenshotDirectory)
+}
+
+func TestConsoleKeepsACorrectionInOneOfTwoLosers(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 1334, "the proposed merge undoes the correction")
+	hub := startNode(t, "hub-central", "hub", func(*cluster.Node) {})
+	runJavaScriptTests(t, newCoppiceServer(hub), "console_related_losers.test.js")
 }

@@ -27,7 +27,7 @@ type Definition struct {
 	Upstreams []string `json:"upstreams,omitempty"`
 	// Servers names the depots or gateways that read every channel of the group's members, and may forward for them.
 	Servers []string `json:"servers,omitempty"`
-	// IsRemoved marks a group that grants nothing and takes no members.
+	// IsRemoved marks a group that grants nothing and takes no members, or a revoked member, for which no server reads a channel.
 	IsRemoved bool `json:"removed,omitzero"`
 }
 

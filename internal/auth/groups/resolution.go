@@ -165,7 +165,7 @@ func (d *Directory) collectServedChannels(server string, before int64) servedCha
 		}
 		for next := range edges[key.Name] {
 			definition := t.readVersion(t.records[next])
-			if isQueued[next] || key.IsGroup && !slices.Contains(definition.Groups, key.Name) || !key.IsGroup && !slices.Contains(definition.Servers, key.Name) {
+			if isQueued[next] || definition.IsRemoved || key.IsGroup && !slices.Contains(definition.Groups, key.Name) || !key.IsGroup && !slices.Contains(definition.Servers, key.Name) {
 				continue
 			}
 			isQueued[next], queue, parts = true, append(queue, next), append(parts, definition.Grants)
