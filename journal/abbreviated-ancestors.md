@@ -88,5 +88,4 @@ A node now also notes `_revs_diff`, and a read with `revs=true&latest=true`, whi
 
 ## Bug 732: paths that precede the first replicator
 
-They stay abbreviated. The pass of [bug 126](bug-126-gaps-in-paths-after-upgrade.md) could request them again once a tablet needs whole ids. It was not built: a join would have to replace
-abbreviations, every tablet would download its paths at once, and a replicator that reads before the pass, or from an offline tablet, would still get the short path.
+They stay abbreviated. [Its entry](bug-732-paths-before-the-first-replicator.md) has the cost of requesting them again.
