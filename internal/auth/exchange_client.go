@@ -12,10 +12,12 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/go-json-experiment/json"
 
 	"github.com/portmere/coppice/internal/auth/statement"
+	"github.com/portmere/coppice/internal/remote"
 )
 
 // A Scope selects the statements that an ExchangeClient offers.
@@ -45,13 +47,29 @@ var ErrHubCatchingUp = errors.New("the hub is catching up on credentials and rev
 // An ExchangeCall sends one request to a hub.
 type ExchangeCall func(ExchangeRequest) (ExchangeReply, error)
 
-// NewExchangeCall returns the call to the hub at serverURL. header holds the credential, unless serverURL does.
+// exchangeRequestTimeout bounds one request. An exchange has no timeout, because the next one would offer the same hashes again.
+const exchangeRequestTimeout = 30 * time.Second
+
+// NewExchangeCall returns the call of one exchange with the hub at serverURL. header holds the credential, unless serverURL does.
+// Once the hub has answered, a request without a response is repeated once, so that the exchange outlasts its connections.
 func NewExchangeCall(ctx context.Context, client *http.Client, serverURL string, header http.Header) ExchangeCall {
-	return func(request ExchangeRequest) (reply ExchangeReply, err error) {
+	sendRequest := func(body []byte) (reply ExchangeReply, err error) {
+		ctx, cancel := context.WithTimeout(ctx, exchangeRequestTimeout)
+		defer cancel()
+		err = callServer(ctx, client, http.MethodPost, serverURL, StatementsPath, header, body, &reply)
+		return reply, err
+	}
+	hasAnswered := false
+	return func(request ExchangeRequest) (ExchangeReply, error) {
 		body, err := json.Marshal(request)
-		if err == nil {
-			err = callServer(ctx, client, http.MethodPost, serverURL, StatementsPath, header, body, &reply)
+		if err != nil {
+			return ExchangeReply{}, err
 		}
+		reply, err := sendRequest(body)
+		if err != nil && hasAnswered && !errors.As(err, new(*remote.StatusError)) {
+			reply, err = sendRequest(body)
+		}
+		hasAnswered = err == nil
 		return reply, err
 	}
 }

@@ -17,9 +17,6 @@ import (
 	"github.com/portmere/coppice/internal/replicate"
 )
 
-// exchangeTimeout bounds one attempt. The next one continues with what the hub still lacks.
-const exchangeTimeout = 30 * time.Second
-
 // A statementExchange gives one server of the link of authDatabase the statements that it lacks.
 type statementExchange struct {
 	client   auth.ExchangeClient
@@ -75,9 +72,7 @@ func (l *link) runExchanges(serverURL string) {
 
 // exchangeStatements requires the node's authenticator.
 func (l *link) exchangeStatements(ctx context.Context, hubURL string, scope auth.Scope) error {
-	ctx, cancel := context.WithTimeout(l.bindAuthority(ctx), exchangeTimeout)
-	defer cancel()
-	exchange, call := cmp.Or(l.exchanges[hubURL], &statementExchange{}), auth.NewExchangeCall(ctx, l.node.httpClient.Client, hubURL, buildTokenHeader(l.getToken()))
+	exchange, call := cmp.Or(l.exchanges[hubURL], &statementExchange{}), auth.NewExchangeCall(l.bindAuthority(ctx), l.node.httpClient.Client, hubURL, buildTokenHeader(l.getToken()))
 	return exchange.client.SendStatements(l.node.authenticator.Load(), call, scope, l.node.GetStatementTrust())
 }
 
