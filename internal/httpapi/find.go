@@ -60,6 +60,9 @@ func (h *queryHandler) findDocuments() error {
 	rowCount := 0
 	for !results.IsDone() {
 		rows, err := results.ReadPage(ctx)
+		if err == nil && !results.IsDone() {
+			err = h.reserveMemory(results.GetSortedBytes())
+		}
 		for ; err == nil && len(rows) > 0; rows = rows[1:] {
 			h.appendSeparator(rowCount)
 			if h.scope != nil {

@@ -18,7 +18,8 @@ import (
 
 const (
 	// PageBytes ends a page of rows. rowOverheadBytes is charged for each leaf of a row.
-	PageBytes        = 2 << 20
+	// A response holds its page, and as many bytes of states, for as long as its client stalls.
+	PageBytes        = 256 << 10
 	rowOverheadBytes = 256
 	// maxCandidateBatch bounds the candidates that are read together, and candidatesPerWorker the readers for them.
 	maxCandidateBatch   = 1024
@@ -72,6 +73,8 @@ type Cursor struct {
 	intervals []selector.Interval
 
 	candidates []candidate
+	// sortedBytes is the largest size that a sorted list of candidates has had.
+	sortedBytes int
 	// isExhausted is set if no candidate follows candidates.
 	isExhausted, usesSweep     bool
 	wastedCost, sweepCheckCost int
@@ -109,6 +112,9 @@ func (c *Cursor) IsDone() bool {
 // CountDocuments returns the number of readable documents that were examined.
 func (c *Cursor) CountDocuments() int64 { return c.documentCount.Load() }
 
+// GetSortedBytes returns an upper bound of the memory that the cursor keeps for candidates that it has sorted.
+func (c *Cursor) GetSortedBytes() int64 { return int64(c.sortedBytes) }
+
 // Close releases the snapshot of a cursor that is not done. It is idempotent.
 func (c *Cursor) Close() {
 	if c.closeSnapshot != nil {
@@ -116,7 +122,7 @@ func (c *Cursor) Close() {
 	}
 }
 
-// ReadPage returns the next rows, up to about 2 MiB. All pages come from one durable snapshot,
+// ReadPage returns the next rows, up to about PageBytes. All pages come from one durable snapshot,
 // which lasts until the last page, Close, or the end of the first call's ctx.
 func (c *Cursor) ReadPage(ctx context.Context) (rows []Row, err error) {
 	if err := c.source.CheckListing(); err != nil {
@@ -268,8 +274,7 @@ func (c *Cursor) sortTiedEntries(ctx context.Context, r Reader, prefix []byte, t
 	}); err != nil {
 		return err
 	}
-	first.trim()
-	c.candidates = first.candidates
+	c.takeCandidates(&first)
 	for number := 0; number < len(c.intervals) && len(c.candidates) == 0; number++ {
 		if interval := &c.intervals[number]; c.query.IsDescending {
 			interval.Upper = min(interval.Upper, tied.Lower)

@@ -46,9 +46,14 @@ func (c *Cursor) sweep(ctx context.Context, r Reader) error {
 			})
 		}
 	}
-	first.trim()
-	c.candidates, c.isExhausted = first.candidates, first.cutoff == nil
+	c.takeCandidates(&first)
+	c.isExhausted = first.cutoff == nil
 	return err
+}
+
+func (c *Cursor) takeCandidates(first *firstCandidates) {
+	first.trim()
+	c.candidates, c.sortedBytes = first.candidates, max(c.sortedBytes, first.byteCount)
 }
 
 // scanGrantedChannels visits each document once for each of its granted channels.
