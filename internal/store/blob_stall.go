@@ -44,6 +44,8 @@ func runUnlessStalled[T any](s *Store, operation func() (T, error), onAbandon fu
 	finished, stalled := make(chan struct{}), make(chan struct{})
 	go func() {
 		defer close(finished)
+		s.blobLimiter.Acquire()
+		defer s.blobLimiter.Release()
 		value, err = operation()
 	}()
 	defer s.watchDisk(func() { close(stalled) })()
@@ -186,21 +188,29 @@ func (f *stallAwareFile) WriteAt(content []byte, offset int64) (int, error) {
 
 func (f *stallAwareFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	defer f.store.watchDisk(func() {})()
+	f.store.blobLimiter.Acquire()
+	defer f.store.blobLimiter.Release()
 	return f.File.ReadAt(buffer, offset)
 }
 
 func (f *stallAwareFile) Close() error {
 	if !f.isAbandoned {
 		defer f.store.watchDisk(func() {})()
-		return f.File.Close()
+		return f.closeFile()
 	}
 	_ = f.store.abandonedFiles.Acquire(context.Background(), 1) // The context never ends.
 	go func() {
 		defer f.store.abandonedFiles.Release(1)
 		f.syncs.Wait()
-		_ = f.File.Close() // The abandoned operation has reported the failure.
+		_ = f.closeFile() // The abandoned operation has reported the failure.
 	}()
 	return nil
+}
+
+func (f *stallAwareFile) closeFile() error {
+	f.store.blobLimiter.Acquire()
+	defer f.store.blobLimiter.Release()
+	return f.File.Close()
 }
 
 // waitForAbandonedFiles keeps a descriptor from outliving the Store.

@@ -73,6 +73,8 @@ type Store struct {
 	objectCollectionSemaphore chan struct{}
 	// blobCollection is a read-write lock: backups take one unit each, and blob collection takes all.
 	blobCollection *semaphore.Weighted
+	// blobLimiter bounds the operations of stallAwareFS.
+	blobLimiter kv.DiskLimiter
 	// abandonedFiles is held shared for each stalled operation on an attachment that has not returned.
 	abandonedFiles *semaphore.Weighted
 	// abandonedChangeCount counts those that may still change a file or directory.
@@ -138,7 +140,7 @@ func newStore(options Options) (*Store, error) {
 	s := &Store{
 		options: options, tuning: options.getTuning(), random: rand.NewChaCha8(seed), ballast: newBallast(options.FS, options.Directory),
 		catalogSemaphore: make(chan struct{}, 1), collectionSemaphore: make(chan struct{}, 1), blobStores: make(map[layout.Keyspace]*blobStore),
-		blobCollection: semaphore.NewWeighted(math.MaxInt32), abandonedFiles: semaphore.NewWeighted(math.MaxInt32), closing: notify.NewLatch(), closed: make(chan struct{}),
+		blobCollection: semaphore.NewWeighted(math.MaxInt32), abandonedFiles: semaphore.NewWeighted(math.MaxInt32), closing: notify.NewLatch(), closed: make(chan struct{}), blobLimiter: kv.NewDiskLimiter(),
 		pendingSignals: make(chan struct{}, 1), mergeSignals: make(chan struct{}, 1), policySignals: make(chan struct{}, 1), alarm: damageAlarm{semaphore: make(chan struct{}, 1)},
 	}
 	s.throttle.metrics = &s.metrics

@@ -75,10 +75,11 @@ type failStopFS struct {
 	// beforeFlush runs before a flush creates a table, and may block.
 	beforeFlush        func()
 	runningRemoveCount atomic.Int32
+	readLimiter        DiskLimiter
 }
 
 func newFailStopFS(fs vfs.FS, failure *notify.Latch, onReadError func(error), beforeFlush func()) *failStopFS {
-	return &failStopFS{FS: fs, failure: failure, overlay: vfs.NewMem(), onReadError: onReadError, beforeFlush: beforeFlush}
+	return &failStopFS{FS: fs, failure: failure, overlay: vfs.NewMem(), onReadError: onReadError, beforeFlush: beforeFlush, readLimiter: NewDiskLimiter()}
 }
 
 // mutate runs operation unless the directory is frozen, and reports whether it ran and succeeded.
@@ -250,9 +251,11 @@ func (f *failStopFile) Write(data []byte) (int, error) {
 func (f *failStopFile) ReadAt(data []byte, offset int64) (int, error) {
 	count, err := 0, f.beginRead()
 	if err == nil {
+		f.fs.readLimiter.Acquire()
 		stop := watchStall(f.fs.failure)
 		count, err = f.File.ReadAt(data, offset)
 		stop()
+		f.fs.readLimiter.Release()
 		f.endRead()
 	}
 	// Pebble reads only tables by offset, and only within their recorded size.
