@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/blob"
@@ -76,6 +77,8 @@ type member struct {
 	objects blob.ObjectClient
 	// syncDelay is the duration of each fsync, from the next start.
 	syncDelay time.Duration
+	// injector, unless nil, precedes each file operation, from the next start.
+	injector errorfs.Injector
 	// keySuffix changes node.Options.ProofKey, from the next start.
 	keySuffix string
 }
@@ -217,8 +220,12 @@ func (f *fleet) addTablet(name, channel string, upstreams ...string) *member {
 
 func (m *member) start(links ...node.Link) {
 	m.fleet.t.Helper()
+	disk := delaySyncs(m.disk, m.syncDelay)
+	if m.injector != nil {
+		disk = errorfs.Wrap(disk, m.injector)
+	}
 	n, err := node.Open(node.Options{
-		Store: store.Options{Directory: "data", FS: delaySyncs(m.disk, m.syncDelay), Objects: m.objects, FingerprintBytes: m.fleet.fingerprintBytes}, Name: m.name, Role: m.role, Links: links,
+		Store: store.Options{Directory: "data", FS: disk, Objects: m.objects, FingerprintBytes: m.fleet.fingerprintBytes}, Name: m.name, Role: m.role, Links: links,
 		Transport: &http.Transport{DialTLSContext: m.fleet.dialAttachmentServer, DisableKeepAlives: true},
 		Connect:   m.fleet.connect, Tuning: m.fleet.tuning, ProofKey: []byte(m.name + m.keySuffix),
 	})

@@ -32,7 +32,7 @@ type fetchQueue struct {
 	streams [protocol.StreamCount]struct {
 		queued []*fetch
 		active []*fetch // in the order of their replies
-		// backgroundCount counts the answered fetches that wait for another server. They stay in the window.
+		// backgroundCount counts the answered fetches that wait for another server or the disk. They stay in the window.
 		backgroundCount int
 	}
 	// completions receives those fetches. It is nil until the first.
@@ -225,7 +225,8 @@ func (q *fetchQueue) handleChunk(ctx context.Context, chunk *protocol.Chunk) err
 		return nil
 	}
 	if f.upload != nil && f.failure == nil && !f.download.isRemoved {
-		if q.database.Blobs().HasBucket() {
+		// A session between hubs carries the attachments of all their clients, so its fsyncs must overlap as theirs do.
+		if q.local.Peer || q.database.Blobs().HasBucket() {
 			q.startBackgroundFetch(ctx, f, f.commitUpload)
 			return nil
 		}
@@ -243,7 +244,7 @@ func (f *fetch) commitUpload() error {
 	return err
 }
 
-// startBackgroundFetch completes f with work, which waits for another server, while documents continue to arrive.
+// startBackgroundFetch completes f with work, which waits for another server or the disk, while documents continue to arrive.
 func (q *fetchQueue) startBackgroundFetch(ctx context.Context, f *fetch, work func() error) {
 	if q.completions == nil {
 		q.completions = make(chan *fetch)
