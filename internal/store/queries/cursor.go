@@ -297,7 +297,7 @@ func (c *Cursor) decodeEntry(position, value []byte) (idLength int, isSkipped bo
 
 // readCandidates consumes up to count candidates, and appends those that still match at their position.
 func (c *Cursor) readCandidates(ctx context.Context, r Reader, rows []Row, count int, pageBytes *atomic.Int64) ([]Row, error) {
-	batch := make([]Row, min(count, len(c.candidates)))
+	batch := make([]*Row, min(count, len(c.candidates)))
 	readCount, err := runParallel(r, len(batch), len(batch)/candidatesPerWorker, func(worker Reader, number int) error {
 		position := c.candidates[number].position
 		id := string(position[len(position)-c.candidates[number].idLength:])
@@ -309,7 +309,7 @@ func (c *Cursor) readCandidates(ctx context.Context, r Reader, rows []Row, count
 		if isMatch, err := c.evaluateDocument(ctx, worker, id, &pointer, &row); !isMatch || !bytes.Equal(row.Position, position) {
 			return err
 		}
-		batch[number] = row
+		batch[number] = &row
 		if pageBytes.Add(int64(len(row.JSON)+rowOverheadBytes*row.State.LeafCount())) >= PageBytes {
 			return kv.ErrStopIteration
 		}
@@ -317,10 +317,10 @@ func (c *Cursor) readCandidates(ctx context.Context, r Reader, rows []Row, count
 	})
 	for number := 0; number < readCount && c.query.Limit > 0; number++ {
 		c.query.After, c.candidates = c.candidates[0].position, c.candidates[1:]
-		if batch[number].State == nil {
+		if batch[number] == nil {
 			c.wastedCost += pointReadCost
 		} else {
-			rows = append(rows, batch[number])
+			rows = append(rows, *batch[number])
 			c.query.Limit--
 		}
 	}
