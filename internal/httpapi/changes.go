@@ -133,7 +133,7 @@ func (f *changesFeed) waitForChange(ctx context.Context, watcher *store.Watcher,
 		f.releaseBuffer()
 		select {
 		case <-watcher.C:
-			return ctx.Err() == nil, nil
+			return ctx.Err() == nil && f.resumeScheduling() == nil, nil
 		case <-ctx.Done():
 			return false, nil
 		case <-f.handle.Database().Closed():

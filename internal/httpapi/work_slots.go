@@ -84,7 +84,7 @@ func (s *workSlot) releaseSlot() {
 	}
 }
 
-// endScheduling precedes a wait for a change or another server, after which the request has little work.
+// endScheduling precedes a wait for a change or another server.
 func (s *workSlot) endScheduling() {
 	if s.releaseSlot(); s.scheduler != nil {
 		s.scheduler = nil
@@ -97,8 +97,24 @@ func (e *exchange) startScheduling() error {
 	if e.principal == nil || !slices.Contains(scheduledPatterns, e.route.Pattern) {
 		return nil
 	}
-	schedulers, name := &e.server.schedulers, e.principal.Name
-	own := schedulers.addRequest(name, !e.principal.Admin && e.scope == nil)
+	return e.joinScheduler(e.principal.Name, !e.principal.Admin && e.scope == nil)
+}
+
+// wokenFeedSuffix names a credential's second scheduler. No name has a slash.
+const wokenFeedSuffix = "/feeds"
+
+// resumeScheduling follows the wait of a feed. One change may wake thousands of a credential's feeds, which
+// have a scheduler of their own: they neither wait for its queries nor count against MaxScheduledRequests.
+func (e *exchange) resumeScheduling() error {
+	if e.principal == nil {
+		return nil
+	}
+	return e.joinScheduler(e.principal.Name+wokenFeedSuffix, false)
+}
+
+func (e *exchange) joinScheduler(name string, isLimited bool) error {
+	schedulers := &e.server.schedulers
+	own := schedulers.addRequest(name, isLimited)
 	if own == nil {
 		e.writer.Header().Set("Retry-After", "1")
 		return newError(http.StatusTooManyRequests, "too_many_requests", "%q has %d queries, listings and bulk requests in progress, which is the limit.", name, MaxScheduledRequests)

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/portmere/coppice/internal/replicate/scheduler"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -45,6 +46,25 @@ func TestWaitingFeedIsNoScheduledRequest(t *testing.T) {
 	s := startTestServer(t)
 	s.withChannels("reader", "crew").openRequest("GET", "/db/_changes?feed=continuous&heartbeat=1000", nil) //nolint:bodyclose // see openRequest
 	require.WaitUntil(t, "the feed has left the scheduler", func() bool { return s.countScheduledRequests("reader") == 0 })
+}
+
+func TestWokenFeedWaitsForASlotOfItsCredential(t *testing.T) {
+	s := startTestServer(t)
+	const name = "reader" + wokenFeedSuffix
+	// A scheduler without slots stands for one that other feeds occupy.
+	occupied := scheduler.New(0, nil)
+	s.server.schedulers.addRequest(name, false)
+	s.server.schedulers.byName[name].Scheduler = occupied
+	reader := s.withChannels("reader", "crew")
+	feed := reader.openRequest("GET", "/db/_changes?feed=continuous&heartbeat=100000", nil) //nolint:bodyclose // see openRequest
+	s.put("/db/order", `{"channels":["crew"]}`)
+	require.WaitUntil(t, "the feed waits for a slot", func() bool { return occupied.CountWaiters() == 1 })
+	expectEqual(t, "requests that count against the limit", s.countScheduledRequests("reader"), 0)
+	occupied.Release()
+	row, err := bufio.NewReader(feed.Body).ReadString('\n')
+	require.NoError(t, err)
+	expectEqual(t, "the first row is that of the order", strings.Contains(row, `"id":"order"`), true)
+	require.WaitUntil(t, "the feed has left the scheduler", func() bool { return s.countScheduledRequests(name) == 1 })
 }
 
 func (s *testServer) countScheduledRequests(name string) int {
