@@ -43,12 +43,26 @@ func TestFirstSyncPaysNothingForReassignedDocuments(t *testing.T) {
 }
 
 func TestCatchUpDoesNotRequestEveryHiddenDocument(t *testing.T) {
+	checkRequestsForHiddenDocuments(t, "hub-a")
+}
+
+func TestCatchUpAtADepotDoesNotRequestEveryHiddenDocument(t *testing.T) {
+	checkRequestsForHiddenDocuments(t, "depot")
+}
+
+func checkRequestsForHiddenDocuments(t *testing.T, upstream string) {
 	runFleetTest(t, func(t *testing.T, f *fleet) {
 		a, b := f.addHubPair()
-		tablet := f.addTablet("tablet", "crew", "hub-a")
+		if upstream == "depot" {
+			f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub-a"), Channels: []string{"crew"}})
+		}
+		tablet := f.addTablet("tablet", "crew", upstream)
 		measureEdit := func() int64 {
 			tablet.sync()
 			a.edit("order", "crew")
+			if upstream == "depot" {
+				waitUntilQuiescent()
+			}
 			return tablet.sync().BytesSent
 		}
 		var baseline int64

@@ -113,7 +113,7 @@ func (q *retryQueue) resumeRound() (unrestoredIDs []string, _ error) {
 		q.urgentIDs = append(q.urgentIDs, slices.DeleteFunc(q.options.Handle.ListRefusedUploads(), func(id string) bool { return c.deferred[id].code != "" })...)
 	} else if q.peer.Role != "hub" {
 		// A depot relays a hub's refusal of a hidden document to the sessions that request it.
-		q.options.Handle.ReleaseUnconfirmedRemovals()
+		q.options.Handle.ReleaseRefusableRemovals()
 	}
 	if !q.isResumed {
 		q.refetchUnansweredRequests()

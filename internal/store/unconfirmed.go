@@ -99,6 +99,19 @@ func (q *unconfirmedQueue) releaseOldest() {
 // ReleaseUnconfirmedRemovals makes every hidden document due once more, and returns how many were not.
 func (h *Handle) ReleaseUnconfirmedRemovals() int { return h.getUnconfirmedQueue().releaseAll() }
 
+// ReleaseRefusableRemovals makes the hidden documents due whose refusal upstream concerns this node.
+// A tablet has no clients, so it omits those that it has only pulled.
+func (h *Handle) ReleaseRefusableRemovals() {
+	queue := h.getUnconfirmedQueue()
+	if h.database.isTablet() && !queue.isEmpty() {
+		if ids, err := h.database.ListHiddenEdits(); err == nil {
+			queue.releaseIDs(ids)
+			return
+		}
+	}
+	queue.releaseAll()
+}
+
 // ReleaseRetainedDocuments is ReleaseUnconfirmedRemovals for the documents that await a backup of the only hub.
 func (d *Database) ReleaseRetainedDocuments() int { return d.refetches.retained.releaseAll() }
 
@@ -112,6 +125,15 @@ func (d *Database) CountRetainedDocuments() (count int) {
 		}
 	}
 	return count
+}
+
+func (q *unconfirmedQueue) releaseIDs(ids []string) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, id := range ids {
+		delete(q.members, id)
+	}
+	q.order = slices.DeleteFunc(q.order, func(id string) bool { return !q.members[id] })
 }
 
 func (q *unconfirmedQueue) releaseAll() int {
