@@ -8,11 +8,12 @@ A temporary build logged each of the 784 comparisons with a constant when it cam
 `test/docs` and `test/format` ran on it, one per process. Most constants that no test had passed were then read where they are used, as was each `context.WithTimeout`, and the likeliest were run on real processes.
 
 **Result.** One run failed: [bug 1280](bug-1280-exchange-times-out-without-progress.md), a timeout around work that grows with the fleet. The [leads](leads-at-the-limits.md) were missing caps.
-limits.md lacked the refusals of groups, forwarders, counts and assignments, and the bound on former grants. It said that a query has no time limit.
+limits.md lacked the refusals of groups, forwarders and counts, and the bound on former grants. It said that a query has no time limit.
 
 **Open, from reading only.**
 
 - `import` splits a document with over 10,000 leaves or 64 MiB between requests. That can bring back the fault of a sync during an import.
+- limits.md does not state the 1,024 assignments and 64 creations of one document, past which a push is refused.
 - Three timeouts cover a request that is repeated whole: a page of device reports (10 s), a report with up to 4,096 exclusions (11 s), and the handover of a shard (5 s).
   On a link that is too slow for them, the device list, evictions or the move wait. No answer changes.
 
