@@ -37,5 +37,4 @@ No second tester has run the fixes of bugs 1086, 1100 and 1153, nor those of 692
 - With one hub and forced empty disks, about one seed in 1,400 fails. Two leak a revision to another channel, and one loses a move. [Bug 1090's record](bug-1090-depot-confirms-a-lost-edit.md) lists them.
 - Once, a continuous tablet that was caught up showed two wide orders that its replaced depot did not.
 - Repeating an administrator's password probably counts as a replacement (bug 1084).
-- The only hub on an empty disk rejects its depot's token, as in 0.5.0. `docs/recovery.md` recommends an empty directory without that exception.
 - An upload of a retained attachment never resumes, and a refused one is sent again in every sync.

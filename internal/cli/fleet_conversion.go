@@ -11,6 +11,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/cobra"
@@ -50,7 +52,12 @@ func newFleetShardCommand(g *globalOptions) *cobra.Command {
 		} else if err := g.callServer(command.Context(), http.MethodGet, client.JoinPath(fleet.Databases[0], "_revs_limit"), nil, &fleet.formerRevsLimit); err != nil {
 			return err
 		}
-		hubs := parseHubAddresses(hubAddresses, len(fleet.listHubs())+1)
+		credentials, err := g.fetchCredentials(command.Context())
+		if err != nil {
+			return err
+		}
+		hubs := parseHubAddresses(hubAddresses, fleet.findLastHubNumber()+1)
+		fleet.removeRevokedHubs(credentials)
 		directory, err := g.fetchPairDirectory(command.Context())
 		if err != nil {
 			return err
@@ -86,6 +93,24 @@ func newFleetShardCommand(g *globalOptions) *cobra.Command {
 	_ = command.MarkFlagRequired("hub")
 	_ = command.MarkFlagRequired("shards")
 	return addClientFlags(command)
+}
+
+// findLastHubNumber returns the greatest N of the servers called hub-N, or 0.
+func (f *fleetDirectory) findLastHubNumber() (lastNumber int) {
+	for _, server := range f.Servers {
+		if suffix, hasPrefix := strings.CutPrefix(server.Name, "hub-"); hasPrefix {
+			number, _ := strconv.Atoi(suffix) // 0 for any other suffix
+			lastNumber = max(lastNumber, number)
+		}
+	}
+	return lastNumber
+}
+
+// removeRevokedHubs changes the manifest in memory. It clears RevokedNames, which no command updates in a sharded fleet.
+func (f *fleetDirectory) removeRevokedHubs(credentials []auth.CredentialInfo) {
+	f.markRevokedServers(credentials)
+	f.Servers = slices.DeleteFunc(f.Servers, func(server fleetServer) bool { return server.Role == auth.RoleHub && f.isRevoked(server.Name) })
+	f.RevokedNames = nil
 }
 
 // checkConvertible refuses a running hub that holds what a gateway would not pass to the shards of database.

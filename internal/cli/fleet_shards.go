@@ -46,6 +46,11 @@ func (f *fleetDirectory) addShardedNodes(nodes []listedNode, directory *pairDire
 		switch {
 		case node.IsGateway && (len(node.upstreams) > 0 || node.GatewayPair == "" || node.Region == ""):
 			return fmt.Errorf("gateway %q needs a region and its pair's name in the column gateway, and no upstream", node.Name)
+		case node.IsGateway && directory.hasGateway(node.describeServer()): // It replaces a lost one, so its pair stays.
+			node.Grants = newGrants(database, nil, []string{auth.AllChannels})
+			if len(directory.groups[node.GatewayPair].Servers) == 0 { // The pair of a conversion holds every channel.
+				node.Grants = newGrants(database, []string{auth.AllChannels}, []string{auth.AllChannels})
+			}
 		case node.IsGateway:
 			node.Grants = newGrants(database, nil, []string{auth.AllChannels})
 			pairs[node.GatewayPair] = append(pairs[node.GatewayPair], node.describeServer())

@@ -67,6 +67,13 @@ func (d *pairDirectory) addPair(pair string, gateways []fleetServer, servers []s
 	return nil
 }
 
+// hasGateway tells whether the pair of gateway exists, with its address in its region, and gives it its channels or lists no servers.
+func (d *pairDirectory) hasGateway(gateway fleetServer) bool {
+	regionGroup, servers := gateway.GatewayPair+"."+gateway.Region, d.groups[gateway.GatewayPair].Servers
+	return slices.Contains(d.listRegionGroups(gateway.GatewayPair), regionGroup) && d.groups[regionGroup].Upstreams[0] == gateway.getURL().String() &&
+		(len(servers) == 0 || slices.Contains(servers, gateway.Name))
+}
+
 // listRegionGroups returns the two groups of a pair, in order. For any other group it returns none.
 func (d *pairDirectory) listRegionGroups(pair string) (names []string) {
 	urls := d.groups[pair].Upstreams

@@ -7,6 +7,15 @@ import (
 	"strings"
 )
 
+const foreignOriginReason = "The request's origin is not in http.cors_origins."
+
+// mayOriginWrite is for a GET that changes state, which wrapCORS passes from any origin.
+func (e *exchange) mayOriginWrite() bool {
+	write := *e.request
+	write.Method = http.MethodPost
+	return e.writer.Header().Get("Access-Control-Allow-Credentials") == "true" || http.NewCrossOriginProtection().Check(&write) == nil
+}
+
 // wrapCORS lets pages of the listed origins call the API with credentials. The
 // origin "*" lets every page call it, but never with the browser's cookie. A
 // page of any other origin can neither read a response nor change anything.
@@ -33,7 +42,7 @@ func wrapCORS(next http.Handler, origins []string) http.Handler {
 		case protection.Check(request) != nil:
 			header["Content-Type"] = jsonContentType
 			writer.WriteHeader(http.StatusForbidden)
-			_, _ = io.WriteString(writer, `{"error":"forbidden","reason":"The request's origin is not in http.cors_origins."}`+"\n")
+			_, _ = io.WriteString(writer, `{"error":"forbidden","reason":"`+foreignOriginReason+`"}`+"\n")
 			return
 		default:
 			next.ServeHTTP(writer, request)

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"math"
 	"net/http"
 	"time"
@@ -17,7 +18,7 @@ var deviceParameters = mergeParameters(pageParameters, parameterTypes{
 
 func (h *syncHandler) listDevices() error {
 	const maxAgeSeconds = math.MaxInt32
-	page, err := h.server.node.ListDevices(h.request.Context(), h.databaseName, devices.Query{
+	page, err := h.server.node.ListDevices(h.request.Context(), cmp.Or(h.storedName, h.databaseName), devices.Query{
 		Prefix: h.query.Get("prefix"), Search: h.query.Get("search"), State: h.query.Get("state"), Server: h.query.Get("server"), Group: h.query.Get("group"),
 		OlderThan: time.Duration(min(h.getIntegerParameter("older_than", 0), maxAgeSeconds)) * time.Second, HasPendingEdits: h.query.Get("pending") == "true",
 		Skip: h.getIntegerParameter("skip", 0), Limit: h.getIntegerParameter("limit", math.MaxInt),

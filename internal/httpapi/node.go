@@ -184,8 +184,12 @@ func (h *nodeHandler) getBackup() error {
 		return h.server.node.CheckComplete()
 	}
 	options := store.BackupOptions{CheckComplete: h.server.node.CheckComplete}
+	createsHold := h.getBooleanParameter("object_references", false)
+	if createsHold && !h.mayOriginWrite() {
+		return newError(http.StatusForbidden, "forbidden", foreignOriginReason)
+	}
 	h.writer.Header().Set(BackupHeader, h.server.store.BeginBackup())
-	if h.getBooleanParameter("object_references", false) {
+	if createsHold {
 		options.HoldName = h.server.store.GenerateHoldName()
 		h.writer.Header().Set(HoldHeader, options.HoldName)
 	}

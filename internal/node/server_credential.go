@@ -70,7 +70,11 @@ func (o *sessionObserver) checkServer(records *store.Database, server serverIden
 	key := peerNamePrefix + remote.RedactURL(server.url)
 	previousName, readError := records.GetMetadata(key)
 	if o.isPeer {
-		err = cmp.Or(err, readError, auth.CheckNotRevoked(records, server.name))
+		err = cmp.Or(err, readError)
+		// A stated token decides for its own name. The record that follows a revocation of that name may arrive only in this session.
+		if !server.isStated || server.credential.Name != server.name {
+			err = cmp.Or(err, auth.CheckNotRevoked(records, server.name))
+		}
 		// A peer without a token, or of an older version, must not shed its revocation by changing its name.
 		if err == nil && !server.isStated && previousName != nil {
 			err = auth.CheckNotRevoked(records, string(previousName))

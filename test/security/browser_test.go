@@ -92,3 +92,14 @@ func TestRevocationEndsAnOpenFeed(t *testing.T) {
 		t.Errorf("the feed continued after the revocation: %s", rest)
 	}
 }
+
+// The hub has no bucket, so a request that passes the check of its origin gets 400.
+func TestAnotherSiteCannotCreateAHold(t *testing.T) {
+	const path = "/_backup?object_references=true"
+	f := startHub(t, appOrigin)
+	cookie := f.logIn("admin", adminPassword)
+	f.requireStatus(400, cookie, "GET", path, "")
+	cookie.Set("Sec-Fetch-Site", "cross-site")
+	f.requireStatus(403, cookie, "GET", path, "")
+	f.requireStatus(400, withOrigin(cookie, appOrigin), "GET", path, "")
+}

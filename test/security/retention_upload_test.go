@@ -15,6 +15,7 @@ import (
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/internal/store/layout"
 	"github.com/portmere/coppice/test/clustertest"
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -73,20 +74,36 @@ func TestSyncOfAStoppedServerUploadsItsRetainedAttachments(t *testing.T) {
 	}
 }
 
-func TestSyncOfAStoppedDepotWithAUserPasswordSkipsItsRetainedAttachments(t *testing.T) {
-	t.Parallel()
-	f := startSecuredFleet(t)
+// createPasswordDepot returns a stopped depot whose link logs in by password, and the keys that only it retains.
+func (f *securedFleet) createPasswordDepot() (depot *cluster.Node, keys []string) {
 	f.runOn(f.hub1, "site-password\n", "user", "set", "site", "--database", databaseName, "--read", "crew-1", "--write", "crew-1")
-	depot := f.addNode("depot-2", "depot")
+	depot = f.addNode("depot-2", "depot")
 	depot.Config.TLS.CAFile = f.depot.Config.TLS.CAFile
 	depot.Config.Links = []config.Link{{Database: databaseName, Upstreams: []string{strings.Replace(f.hub1.URL(), "://", "://site:site-password@", 1)}}}
-	require.NoError(t, depot.Start(t.Context()))
+	require.NoError(f.t, depot.Start(f.t.Context()))
 	f.waitForLeaves(depot, "order", f.putDocument(f.hub1, "order", "", "created", "crew-1"))
-	f.importRetentions(depot, "order", "crew-1")
-	require.NoError(t, depot.Stop(t.Context()))
+	keys = f.importRetentions(depot, "order", "crew-1")
+	require.NoError(f.t, depot.Stop(f.t.Context()))
+	return depot, keys
+}
+
+func TestSyncOfAStoppedDepotWithAUserPasswordSkipsItsRetainedAttachments(t *testing.T) {
+	t.Parallel()
+	depot, _ := startSecuredFleet(t).createPasswordDepot()
 	output, err := clustertest.NewCommand(t, "sync", databaseName, "--config", depot.ConfigPath()).CombinedOutput()
 	if err != nil || !strings.Contains(string(output), "no grant to upload") {
 		t.Errorf("sync = %v, %q; expected no error, and a log line about the refused retentions", err, output)
+	}
+}
+
+func TestSyncOfAStoppedDepotWithAUserPasswordLeavesNoRetainedAttachmentBehind(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 1359, "hub-1 retains []")
+	f := startSecuredFleet(t)
+	depot, expected := f.createPasswordDepot()
+	f.runOn(depot, "", "sync", databaseName)
+	if actual := f.listRetentionKeys(f.hub1, databaseName); !slices.Equal(actual, expected) {
+		t.Errorf("hub-1 retains %q, expected %q", actual, expected)
 	}
 }
 

@@ -59,3 +59,35 @@ func TestFleetAddReplacesALostServerOnceItIsRevoked(t *testing.T) {
 	f.runOn(f.hub1, "", "credential", "revoke", "depot-1")
 	f.runOn(f.hub1, formatList("depot-2"), "fleet", "add", f.directory, "--list", "-")
 }
+
+func TestFleetAddReplacesALostGateway(t *testing.T) {
+	f := startShardedFleet(t)
+	revisions, gateway := f.createDocuments(), f.gateways[0]
+	require.NoError(t, gateway.Kill())
+	require.NoError(t, os.RemoveAll(filepath.Join(f.directory, gateway.Name)))
+	f.runOn(f.hubs[0], "", "credential", "revoke", gateway.Name)
+	list := fmt.Sprintf("name,role,address,region,gateway,read,write\n%s,gateway,%s,east,pair-0,,\n", gateway.Name, gateway.Config.Listen)
+	f.runOn(f.hubs[0], list, "fleet", "add", f.directory, "--list", "-")
+	f.loadGeneratedConfig(gateway)
+	require.NoError(t, gateway.Start(t.Context()))
+	for index, id := range f.ids {
+		f.waitForLeaves(gateway, id, revisions[index])
+	}
+}
+
+func TestConversionOmitsAReplacedHub(t *testing.T) {
+	t.Parallel()
+	f := startSecuredFleet(t)
+	f.waitForLeaves(f.hub2, "order", f.putDocument(f.hub1, "order", "", "open", "crew-1"))
+	f.runOn(f.hub1, "name,role,address,read,write\nhub-3,hub,hub-3.example:5984,,\n", "fleet", "add", f.directory, "--list", "-")
+	require.NoError(t, f.hub2.Kill())
+	f.runOn(f.hub1, "", "credential", "revoke", f.hub2.Name)
+	f.runOn(f.hub1, "", "fleet", "shard", f.directory, "--shards", "4", "--hub", "east=hub-4.example:5984", "--hub", "west=hub-5.example:5984")
+	for path, isExpected := range map[string]bool{
+		"hub-1/gateway.toml": true, "hub-2/gateway.toml": false, "hub-3/gateway.toml": true, "hub-4/coppice.toml": true, "hub-5/coppice.toml": true,
+	} {
+		if _, err := os.Stat(filepath.Join(f.directory, path)); (err == nil) != isExpected {
+			t.Errorf("Stat(%q) = %v, expected the file to exist: %t", path, err, isExpected)
+		}
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/test/knownbug"
 )
 
 // A hub with upstreams instead of peers serves on an empty disk while it reaches none. Only the depot has the revocation.
@@ -37,5 +38,39 @@ func TestEmptyHubThatHasIssuedTokensAcceptsNoRevokedOne(t *testing.T) {
 		time.Sleep(quietTime)
 		empty.requireReply(t, token, "GET /_all_dbs", http.StatusUnauthorized, "revoked")
 		empty.requireReply(t, f.fleetToken, "GET /_all_dbs", http.StatusOK, "")
+	})
+}
+
+// The empty hub learns of the revocation of its peer's name before it has the record of the peer's new credential.
+func TestEmptyHubRecoversFromAPeerThatWasReplacedUnderItsName(t *testing.T) {
+	runAuthScenario(t, 2, func(t *testing.T, f *authFleet, _ *authServer) {
+		replaced, empty := f.hubs[0], f.hubs[1]
+		replaced.replaceDisk(nil)
+		empty.requireReply(t, "", "DELETE /_credentials/"+replaced.name, http.StatusOK, "")
+		time.Sleep(time.Second)
+		replaced.link.Token = f.requestToken(empty, replaced.name, auth.RoleHub, auth.DefaultLifetime).Token
+		replaced.startProcess()
+		time.Sleep(quietTime)
+		replaced.requireReply(t, f.fleetToken, "GET /orders", http.StatusOK, "")
+
+		replaced.takeBackup()
+		empty.replaceDisk(nil)
+		replaced.replaceDisk(replaced.backup)
+		replaced.startProcess()
+		empty.startProcess()
+		time.Sleep(quietTime)
+		for _, hub := range f.hubs {
+			hub.requireReply(t, f.fleetToken, "GET /orders", http.StatusOK, "")
+		}
+	})
+}
+
+func TestOnlyHubOnAnEmptyDiskAdmitsItsDepot(t *testing.T) {
+	knownbug.ExpectFailure(t, 1350, "signing key is not known")
+	runAuthScenario(t, 1, func(t *testing.T, f *authFleet, depot *authServer) {
+		f.hubs[0].replaceDisk(nil)
+		f.hubs[0].startProcess()
+		time.Sleep(quietTime)
+		depot.requireReply(t, f.fleetToken, "GET /orders", http.StatusOK, "")
 	})
 }

@@ -30,6 +30,9 @@ kill $! && wait
 start_hub coppice
 coppice put orders written-after-upgrade '{}' --data data
 coppice delete orders deleted-after-upgrade --rev "$revision" --data data
+coppice key rotate --data data
+coppice key rotate --data data
+token=$(coppice credential issue issued-after-upgrade --database orders --read '*' --data data)
 kill $! && wait
 `
 
@@ -38,22 +41,29 @@ kill $(jobs -p) && wait
 unset COPPICE_ADMIN_PASSWORD
 start_hub coppice-earlier
 coppice export orders --data data
+curl -sS -H "Authorization: Bearer $token" "$(cat data/server-url)/_session"
 `
 
-// runRollbackCommands runs the commands of docs/upgrading.md for a hub in directory, as they are written, between two scripts.
-func runRollbackCommands(t *testing.T, directory, beforeScript, afterScript string) (output []byte) {
+// readCommands returns the first shell block of docs/upgrading.md after precedingText.
+func readCommands(t *testing.T, precedingText string) string {
 	page, err := os.ReadFile("../../docs/upgrading.md")
 	require.NoError(t, err)
-	match := regexp.MustCompile("(?s)### A hub\n.*?```sh\n(.*?)```").FindSubmatch(page)
+	match := regexp.MustCompile("(?s)" + regexp.QuoteMeta(precedingText) + ".*?```sh\n(.*?)```").FindSubmatch(page)
 	if match == nil {
-		t.Fatal("docs/upgrading.md has no commands for a hub")
+		t.Fatalf("docs/upgrading.md has no commands after %q", precedingText)
 	}
+	return string(match[1])
+}
+
+// runRollbackCommands runs the commands of docs/upgrading.md for a hub in directory, as they are written, between two scripts.
+func runRollbackCommands(t *testing.T, directory, beforeScript, afterScript string) []byte {
 	binaryDirectory := t.TempDir()
 	require.NoError(t, os.Symlink(currentBinary, filepath.Join(binaryDirectory, "coppice")))
 	require.NoError(t, os.Symlink(releaseBinary, filepath.Join(binaryDirectory, "coppice-earlier")))
-	command := exec.Command("bash", "-ec", "trap 'kill $(jobs -p); wait' EXIT\n"+beforeScript+string(match[1])+afterScript)
+	command := exec.Command("bash", "-ec", "trap 'kill $(jobs -p); wait' EXIT\n"+beforeScript+readCommands(t, "### A hub\n")+afterScript)
 	command.Dir, command.Env = directory, append(os.Environ(), "PATH="+binaryDirectory+string(filepath.ListSeparator)+os.Getenv("PATH"))
-	if output, err = command.CombinedOutput(); err != nil || !bytes.Contains(output, []byte(`"doc_write_failures":0`)) {
+	output, err := command.CombinedOutput()
+	if err != nil || !bytes.Contains(output, []byte(`"doc_write_failures":0`)) {
 		t.Fatalf("the rollback in %s failed: %v\n%s", directory, err, output)
 	}
 	return output
@@ -117,9 +127,9 @@ func TestFleetRollsBack(t *testing.T) {
 func TestSingleHubRollsBack(t *testing.T) {
 	skipUnlessReleaseSyncs(t)
 	t.Parallel()
-	output := runRollbackCommands(t, t.TempDir(), beforeRollbackScript, afterRollbackScript)
+	output := runRollbackCommands(t, t.TempDir(), beforeRollbackScript, readCommands(t, "The only hub copies")+afterRollbackScript)
 	for text, isExpected := range map[string]bool{
-		`"from-backup"`: true, `"written-after-upgrade"`: true, `"deleted-after-upgrade"`: false,
+		`"from-backup"`: true, `"written-after-upgrade"`: true, `"deleted-after-upgrade"`: false, `"name":"issued-after-upgrade"`: true,
 	} {
 		if strings.Contains(string(output), text) != isExpected {
 			t.Errorf("the output contains %s: %t, expected %t\n%s", text, !isExpected, isExpected, output)

@@ -1,0 +1,12 @@
+# Bug 1359: the rollback of a depot that logs in by password loses its retained photos
+
+**Found by** a tester model with `password_depot_loses_photo.py`. It is what bugs [856](bug-856-stopped-server-keeps-retained-photos.md) and [1100](bug-1100-password-depot-sync-fails.md) left.
+
+**How it shows.** While the depot is cut off, an order gains a photo, an on-demand tablet of 0.5.0 edits it offline, and the photo is removed.
+`coppice sync` on the stopped depot logs an error and exits with 0, and its directory is replaced. The edit then arrives without its photo. With a depot's token, the photo arrived.
+
+**Cause.** A hub takes retained files only from servers, and cannot tell such a depot from a device.
+
+**Fix.** None. Failing the sync was bug 1100. The steps of the rollback now say what to do about that log line.
+
+**Test.** `TestSyncOfAStoppedDepotWithAUserPasswordLeavesNoRetainedAttachmentBehind` is expected to fail.

@@ -1,0 +1,32 @@
+# Leads about the operator's tools
+
+A tester model followed the manual's procedures on separate processes, while three nodes wrote, and compared every acknowledged write and photo on each node afterwards.
+
+## Earlier leads
+
+| Lead | Result |
+|---|---|
+| The only hub on an empty disk rejects its depot's token | Confirmed: [bug 1350](bug-1350-only-hub-on-an-empty-disk.md) |
+| A depot whose link logs in by password frees photos that an offline edit needs | Confirmed for a rollback: [bug 1359](bug-1359-password-depot-loses-retained-photos.md) |
+| Single-hub rollbacks with key rotations stall | A token that a later key has signed or renewed got 401: [bug 1358](bug-1358-rollback-undoes-access-changes.md). With new tokens, rollbacks to 0.4.0 and 0.5.0 after two rotations converged |
+| A depot on a full disk forgets its 503 if it restarts while cut off | Confirmed: [bug 1357](bug-1357-full-depot-forgets-its-refusal.md). Logouts were not tried |
+| The backup of a recovering hub hides the alarm, or loses revocations | Refuted, in one run. It got 503 until the depot had returned its records. The first one that succeeded had the revocation, and a restore that lacked a dropped edit raised the alarm |
+| `GET /_backup?object_references=true` from another site creates a hold | Confirmed: [bug 1355](bug-1355-another-site-creates-a-hold.md) |
+| A killed tablet counts its downloads as pending | Confirmed: [bug 1356](bug-1356-crash-makes-downloads-pending.md) |
+
+## Procedures that passed
+
+- Upgrades from all five releases, killing one node at a time. Rollbacks to 0.4.0 and 0.5.0 with one hub and with two, and a second upgrade.
+- Revoking every key of a hub, renewing certificates, and then losing the hubs' disks.
+- `objects migrate`, and the restore of a backup with references, also after shard moves.
+- A conversion with a killed new hub; adding, draining and removing hubs and gateways; the loss of every disk of a sharded fleet, which took 28 to 41 s.
+- Export, import and the quarantine on sharded hubs.
+
+Bugs 1351 to 1354 came from the same runs.
+
+## New leads
+
+- After `shard remove-hub`, a hub whose `shards.hub` lists only itself and the removed hub never recovers an empty disk, and its 503 names no cause. The manual says to keep that list current, but no command prints the step.
+- `coppice sync` on a stopped hub of a sharded fleet says that the database does not exist.
+- SOAKLEAD
+- Eight seconds after a release from the quarantine of a sharded fleet, tablets that kept writing still listed the edits as refused. Idle tablets took 5 s.
