@@ -21,6 +21,7 @@ A tester model followed the manual's procedures on separate processes, while thr
 - `objects migrate`, and the restore of a backup with references, also after shard moves.
 - A conversion with a killed new hub; adding, draining and removing hubs and gateways; the loss of every disk of a sharded fleet, which took 28 to 41 s.
 - Export, import and the quarantine on sharded hubs.
+- Random shard moves, drains, assignments and rotations, each with a killed, paused, emptied or restored server, apart from the depot below.
 
 Bugs 1351 to 1354 came from the same runs.
 
@@ -28,5 +29,4 @@ Bugs 1351 to 1354 came from the same runs.
 
 - After `shard remove-hub`, a hub whose `shards.hub` lists only itself and the removed hub never recovers an empty disk, and its 503 names no cause. The manual says to keep that list current, but no command prints the step.
 - `coppice sync` on a stopped hub of a sharded fleet says that the database does not exist.
-- SOAKLEAD
-- Eight seconds after a release from the quarantine of a sharded fleet, tablets that kept writing still listed the edits as refused. Idle tablets took 5 s.
+- Once, on an overloaded machine, an empty depot behind gateways logged no error and still answered 503 after 70 s, during a shard move. Of 40 repetitions, one took 36 s and the others at most 5 s.
