@@ -8,4 +8,4 @@
 
 **Open.** The listings still fail. Counting the parts as one request would let it hold the largest row of every shard, which can be gigabytes. The router has to merge by id and stream each row instead.
 
-**Tests.** `TestShardedHubExportsLargeAttachments`; `TestShardedHubListsLargeAttachments` is expected to fail.
+**Tests.** `TestExportRequestsSingleDocumentsFromAHubThatLacksMemory`; `TestShardedHubListsLargeAttachments` is expected to fail, and is skipped under the race detector.
