@@ -304,7 +304,7 @@ func (a *admitter) issueMoves(requests []Assignment) (reason Reason) {
 		}
 		reason = ReasonNone
 		switch {
-		case slices.Equal(move.Channels, move.Source) && !request.IsMigrated:
+		case slices.Equal(move.Channels, move.Source) && !request.IsMigrated && !a.push.State.hasUnchangedMove(request):
 		case !a.sender.IsHolder(current.Channels) && (!a.sender.isAuthor(current) || !a.push.HasEveryEdit):
 			if a.push.Kind == KindWrite || a.push.Kind == KindStock && !a.sender.isAuthor(current) && a.push.isDescendant(move.Revision, current) {
 				return ReasonMoveForbidden
@@ -324,6 +324,13 @@ func (a *admitter) issueMoves(requests []Assignment) (reason Reason) {
 		}
 	}
 	return reason
+}
+
+// hasUnchangedMove reports whether move is an assignment of s that changes no channel. A depot answers a migrated move with one,
+// and stays ahead of a server that skips it.
+func (s State) hasUnchangedMove(move Assignment) bool {
+	return slices.Equal(move.Source, move.Channels) &&
+		slices.ContainsFunc(s.Assignments, func(issued Assignment) bool { return compareEffects(issued, move) == 0 })
 }
 
 // keepOverruledMoves adds the sender's history, and as provisional its moves above the highest final number,
