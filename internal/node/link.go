@@ -550,6 +550,9 @@ func (l *link) syncGroups(ctx context.Context, onProgress func(replicate.Progres
 			groupResult, err := l.newSyncClient(ctx, group, onProgress).RunOnce(ctx)
 			results, failures = append(results, groupResult), append(failures, err)
 			if l.isManual() {
+				if err == nil {
+					l.recordSuccess(group, groupResult.Progress)
+				}
 				l.finishManualSession(ctx, group)
 			} else if groupResult.Peer != "" {
 				// Before the sync, both sessions would have transferred the same documents.

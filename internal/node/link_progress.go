@@ -193,6 +193,15 @@ func (l *link) recordDisconnection(group *serverGroup) {
 	l.observeDisconnection(group)
 }
 
+// recordSuccess follows a successful sync of a manual link. In a recovery its last attempt may have been a server that failed.
+func (l *link) recordSuccess(group *serverGroup, progress replicate.Progress) {
+	l.updateProgress(func() {
+		if group.lastError != nil {
+			group.lastError, group.progress = nil, progress
+		}
+	})
+}
+
 func (l *link) recordFailure(group *serverGroup, err error) {
 	l.node.counters.failedSessions.Add(1)
 	l.mutex.Lock()
