@@ -8,6 +8,7 @@ import (
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -32,6 +33,31 @@ func TestRestoreReturnsADocumentThatWasReassignedDuringASync(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRestoreOfBothHubsReturnsADocumentThatWasDroppedElsewhere(t *testing.T) {
+	knownbug.ExpectFailure(t, 1310, `tablet holds generations [] of "order", expected [1]`)
+	runWithTwoHubs(t, func(t *testing.T, f *fleet, hub1, hub2 *member) {
+		tablet := f.addTablet("tablet", "crew", "hub-1", "hub-2")
+		hub1.edit("order", "crew")
+		waitUntilQuiescent()
+		tablet.sync()
+		waitUntilQuiescent()
+		backup1, backup2 := hub1.backUpToDisk(), hub2.backUpToDisk()
+		hub1.edit("order", "other")
+		waitUntilQuiescent()
+		f.unreachable = "hub-1"
+		tablet.sync()
+		tablet.requireDocumentCount(0)
+
+		hub2.stop()
+		f.unreachable = ""
+		hub1.restartFrom(backup1)
+		hub2.restartFrom(backup2)
+		waitUntilQuiescent()
+		tablet.sync()
+		tablet.requireGenerations("order", 1)
+	})
 }
 
 func TestAdHocPushDoesNotMoveTheLinkPastAHiddenEdit(t *testing.T) {
