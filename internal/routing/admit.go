@@ -38,7 +38,7 @@ type Push struct {
 	// State is the sender's. With KindStock it has only the deletions that the store has inferred.
 	State State
 	// HasEveryEdit tells that the sender has seen every stored live leaf or, if there is none, every stored leaf.
-	// It matters only for a move by a sender that does not hold the current channels.
+	// It matters only for a correction of the stored assignment.
 	HasEveryEdit bool
 	// IsFromDepot tells that the sender has a depot's credential, and so may have issued the corrections of State.
 	IsFromDepot bool
@@ -305,7 +305,7 @@ func (a *admitter) issueMoves(requests []Assignment) (reason Reason) {
 		reason = ReasonNone
 		switch {
 		case slices.Equal(move.Channels, move.Source) && !request.IsMigrated && !a.push.State.hasUnchangedMove(request):
-		case !a.sender.IsHolder(current.Channels) && (!a.sender.isAuthor(current) || !a.push.HasEveryEdit):
+		case !a.sender.IsHolder(current.Channels) && !a.mayCorrect(current):
 			if a.push.Kind == KindWrite || a.push.Kind == KindStock && !a.sender.isAuthor(current) && a.push.isDescendant(move.Revision, current) {
 				return ReasonMoveForbidden
 			}

@@ -54,6 +54,12 @@ func (s State) RecordAuthorLeaves(leafSum Revision, previous State, previousLeaf
 	return s
 }
 
+// mayCorrect reports whether the sender may replace current as its author. A move that this push has brought needs no
+// Push.HasEveryEdit: no stored edit follows it, and the sender could have moved the document to the later channels directly.
+func (a *admitter) mayCorrect(current Assignment) bool {
+	return a.sender.isAuthor(current) && (a.push.HasEveryEdit || current.Number > a.stored.Current().Number)
+}
+
 // overruleCorrections returns s with IsOverruled set on each correction.
 func (s State) overruleCorrections() State {
 	if slices.ContainsFunc(s.Assignments, func(move Assignment) bool { return move.IsCorrection }) {

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -54,7 +53,6 @@ func TestHubAdmitsAPushWhoseFirstMoveTheKeptMovesContinue(t *testing.T) {
 
 // Another sender has edited the order on the hub, so the depot lacks an edit. Its push has the bodies that follow its correction.
 func TestHubDoesNotAssignLaterBodiesToACorrectedChannel(t *testing.T) {
-	knownbug.ExpectFailure(t, 1091, "the hub merges the push into [mistyped]")
 	stored := Normalize(State{Assignments: []Assignment{{Channels: []string{"a"}, IsReadByAuthor: true, IsFinal: true}}})
 	pushed := stored.addAssignment(Assignment{Number: 1, Source: []string{"a"}, Channels: []string{"mistyped"}}).
 		addAssignment(Assignment{Number: 2, Source: []string{"mistyped"}, Channels: []string{"b"}, IsCorrection: true})

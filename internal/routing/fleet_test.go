@@ -167,12 +167,14 @@ type fleet struct {
 	revisions    map[Revision]*Leaf
 	clock        uint64
 	clockOffsets map[*node]uint64
+	// isFinalBeforeCorrection has the revisions of the moves that a hub has made current from a push without their corrections.
+	isFinalBeforeCorrection map[Revision]bool
 }
 
 func splitChannels(letters string) []string { return strings.Split(letters, "") }
 
 func newFleet(t *testing.T) *fleet {
-	f := &fleet{t: t, nodes: map[string]*node{}, revisions: map[Revision]*Leaf{}, clockOffsets: map[*node]uint64{}}
+	f := &fleet{t: t, nodes: map[string]*node{}, revisions: map[Revision]*Leaf{}, clockOffsets: map[*node]uint64{}, isFinalBeforeCorrection: map[Revision]bool{}}
 	// Each entry is a name, the read grants and the write grants.
 	for entry := range strings.FieldsSeq(`h1:*:* h2:*:* g1:abx:abcx g2:abcx:abcx d1:ab:abcx d2:bcx:abcx dx:x:abcx
 		ta:a:abc tb:b:abc tc:c:abc tab:ab:abc tr:ac:c tx:x:abcx tac:ac:abc t*:*:* d*:*:* sa:a:abc sb:b:abc sc:c:abc sac:ac:abc s*:*:*`) {
@@ -219,6 +221,11 @@ func (f *fleet) mergePush(server *node, r record) bool {
 	if admission.DisplacesStored {
 		server.storePending(record{document: stored, sender: server.access})
 		stored = document{}
+	}
+	current := admission.State.Current()
+	isCorrection := func(move Assignment) bool { return move.IsCorrection && move.Number == current.Number+1 }
+	if judge.IsHub && current.Revision != stored.Current().Revision && !slices.ContainsFunc(r.Assignments, isCorrection) {
+		f.isFinalBeforeCorrection[current.Revision] = true
 	}
 	f.storeDocument(server, joinTrees(stored.tree, r.tree), admission.State)
 	return true

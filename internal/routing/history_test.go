@@ -50,8 +50,9 @@ type history struct {
 	truth         tree
 	openDeletions map[*Leaf]bool
 	// moves lists the revisions that set the channels. replaced has the moves that each revision's author knew to be replaced.
-	moves    []*Leaf
-	replaced map[*Leaf][]*Leaf
+	// corrected has those that only a correction has replaced.
+	moves               []*Leaf
+	replaced, corrected map[*Leaf][]*Leaf
 	// predecessors has the moves that each move replaces, directly or not.
 	predecessors               map[*Leaf][]*Leaf
 	snapshots                  []document
@@ -64,7 +65,8 @@ type history struct {
 func newHistory(t *testing.T, seed uint64, workload string) *history {
 	h := &history{
 		fleet: newFleet(t), random: rand.New(rand.NewPCG(seed, 0)), workload: workload, snapshots: []document{{}},
-		openDeletions: map[*Leaf]bool{}, replaced: map[*Leaf][]*Leaf{}, predecessors: map[*Leaf][]*Leaf{}, tabletImages: map[*node][]node{}, isCutOff: map[*node]bool{},
+		openDeletions: map[*Leaf]bool{}, replaced: map[*Leaf][]*Leaf{}, corrected: map[*Leaf][]*Leaf{},
+		predecessors: map[*Leaf][]*Leaf{}, tabletImages: map[*node][]node{}, isCutOff: map[*node]bool{},
 	}
 	for name := range strings.FieldsSeq("h1 h2 g1 g2 d1 d2 ta tb tc tab") {
 		if n := h.nodes[name]; !n.hasRole("g") || h.hasFeature("gateway") {
@@ -162,10 +164,11 @@ func (h *history) writeRandomly(n *node) {
 			h.predecessors[leaf] = append(slices.Clone(h.predecessors[base]), base)
 		}
 	}
-	// A hub may overrule a correction, so that replaces no move (bug 1091). The moves before it still do.
 	before.visitChain(func(move Assignment) {
-		if !move.IsCorrection {
-			h.replaced[leaf] = h.predecessors[h.findMove(move)]
+		if predecessors := h.predecessors[h.findMove(move)]; move.IsCorrection {
+			h.corrected[leaf] = predecessors
+		} else {
+			h.replaced[leaf] = predecessors
 		}
 	})
 	if leaf.IsDeleted && len(before.listLiveLeaves()) == 1 {
@@ -202,12 +205,14 @@ func (h *history) forgePush() {
 }
 
 // pullAndCheckSecrecy requires that the client receives no body whose author knew all of the client's moves to be replaced.
+// A correction does not count if a hub has had its move first: the readers of that move may then edit, which overrules it.
 func (h *history) pullAndCheckSecrecy(client *node) {
 	before := client.tree
 	h.pullDocument(client, h.pickServer(client, false))
 	for _, leaf := range client.listLiveLeaves() {
 		isReader := func(move *Leaf) bool {
-			return client.access.mayReadAny(move.Channels) && !slices.Contains(h.replaced[leaf], move)
+			isCorrected := slices.Contains(h.corrected[leaf], move) && !h.isFinalBeforeCorrection[move.Revision]
+			return client.access.mayReadAny(move.Channels) && !slices.Contains(h.replaced[leaf], move) && !isCorrected
 		}
 		if !before.hasSeen(leaf) && h.truth.hasSeen(leaf) && !slices.ContainsFunc(h.moves, isReader) {
 			h.t.Fatalf("%s has received the later body %+v", client.access.Name, leaf)
