@@ -45,14 +45,12 @@ The script passes with the tablet returning before and after the next backup.
 No test needs the epoch of a depot's *retained* document: in two histories that were tried, the hub regained the edit without it.
 
 **Simulation.** With one hub, documents of 0.4.0 and frequent empty disks in every seed, 14 of the seeds 1 to 11,000 failed before the fix, and 8 after it.
-The fix also changes the interleavings, so not every difference is its effect. "A tablet has not uploaded" fell from 3 seeds to none. What remains was not diagnosed beyond this:
+The fix also changes the interleavings, so not every difference is its effect. "A tablet has not uploaded" fell from 3 seeds to none. The eight that remained had other causes:
 
-| Seeds | Symptom | On the parent commit |
+| Seeds | Symptom | Bug |
 |---|---|---|
-| 2826, 4858 | A released record returns to the quarantine | Fails |
-| 4685 | A tablet keeps a stale order of 0.4.0. The fleet has no depot | Fails |
-| 5384 | The hub loses a move of 0.4.0 | Fails |
-| 5716 | A tablet neither lists a refusal of its losing creation nor counts it as pending. It keeps the edit | Fails |
-| 10087 | A tablet and the hub have equal leaves and different digests | Fails |
-| 10765 | A tablet receives a revision of another channel | Fails |
-| 8615 | The same, after the hub has merged a second creation and then receives a move of 0.4.0. The fleet has no depot, and the order was never removed | Passes, because the move arrives first |
+| 8615, 10765 | A tablet receives a revision of another channel | [1260](bug-1260-restatement-hides-a-migrated-move.md) |
+| 5384 | The hub loses a move of 0.4.0 | [1261](bug-1261-narrow-depot-loses-a-move.md) |
+| 2826, 4858, 4685 | A released record returns to the quarantine, or a tablet keeps a stale order | [1262](bug-1262-regained-document-lacks-a-former-channel.md) |
+| 10087 | A tablet and the hub have equal leaves and different digests | [1263](bug-1263-lagging-migrated-copy-adds-a-creation.md) |
+| 5716 | A tablet neither lists a refusal of its losing creation nor counts it as pending | [1264](bug-1264-accepted-record-hides-a-displacement.md) |

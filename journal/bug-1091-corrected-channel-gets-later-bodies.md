@@ -7,7 +7,14 @@ When the depot returns over a slow link, `crew-3` gets all 40 with the bodies of
 
 **Cause.** The hub issues the first move, and then judges the second as a correction. That needs every edit, so it is overruled. The outcome is a race: the correction holds if the depot pulls the other edit before it pushes.
 
-**Open.** No fix was tried. A hub that gets both moves in one push could accept the second, because the depot held the order until that push.
-That does not cover a first move that the hub already has. Its crew then holds the order, as after a concurrent move.
+**Fix.** A correction needs every edit only if it replaces the stored assignment. After a move of the same push it needs none: no stored edit follows that move,
+and its sender could have moved the order to the later channels directly. A tablet's two requests had the same defect.
 
-**Test.** `TestHubDoesNotAssignLaterBodiesToACorrectedChannel` is expected to fail.
+**What remains by design.** If a hub has the first move before its correction, that crew holds the order. A correction beside another node's edit then loses like any concurrent move, and its revisions are that crew's conflict.
+Accepting it would let a former holder read the new crew's edits. Quarantining it would bring back [bug 966](bug-966-overruled-corrections.md).
+
+**Cost.** None.
+
+**Tests.** `TestHubDoesNotAssignLaterBodiesToACorrectedChannel`, and the scenario `tablet_corrects_its_move_beside_a_concurrent_edit`.
+The model's secrecy check exempted every body that follows a correction. It now exempts only the readers of a move that a hub has made current from a push without its correction.
+Without the fix it fails at seed 8 of the workload `unserved partition narrow rollback`. With it, 1,500 histories of each of the four `unserved` workloads pass.

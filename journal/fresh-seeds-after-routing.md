@@ -78,7 +78,7 @@ That was an attempt to reproduce 640000194, which passes at d5b3d7ef and at its 
 | 737000078 with `-authentication` (bug 733) | A hub with upstreams instead of peers started on an empty disk, reached nobody, and issued credentials. By its count of records it then took itself for the first hub of a new fleet, kept serving, and accepted a revoked token with the key from a restored hub | An empty hub that lacks the key of its own token catches up first |
 | 740005122 (bug 734) | A hub's record of a displaced state replaced a peer's. That peer got the deletion before the new record's attachment, so only one hub held an edit that two had confirmed | Such a record replaces none. Deleting the earlier one once the peers hold the later one was rejected on paper: each review would compare all pairs |
 | 740010476 (bug 735) | A hub that still downloaded the winning creation got a peer's record of the losing one. Its document covered that record, and the peer had once acknowledged the document, so it deleted the record everywhere, and held the only copy | Such a record stays until the document changes. If a copy of it arrives after the release, it remains, unlisted, until the next change |
-| 740010814 (bug 736) | Both sides read the register of an earlier move, probably because an inflated counter had erased the entry of a tablet's unsent one. A push then omits that move, and a pull keeps it | Open. Omitting it in a pull at equal registers passes the seed, but may also omit a move that `renumberMove` has raised, and was not tested against 0.4.0 |
+| 740010814 (bug 736) | Both sides read the register of an earlier move, probably because an inflated counter had erased the entry of a tablet's unsent one. A push then omits that move, and a pull keeps it | Fixed later, with [bug 1260](bug-1260-restatement-hides-a-migrated-move.md). Omitting it in a pull at equal registers passed the seed, but could also omit a move that `renumberMove` has raised |
 | 742006261 | A release made the hub accept a second listed record before its own release, and the check called its leaf a leak | The check notes the leaves of each listed record at the first release of its document. A first version took their union, which omits an ancestor, and failed seed 743005098 |
 | 743002036 | A tablet had uploaded its edit only ad hoc, and got the descendant from another tablet, which never had the id. The guard kept the leaf, as the manual states, and the check expects that only after a server's lost disk | The check also expects it on a node to which a tablet has sent ad hoc |
 | 743003749 (bug 737) | A rebuild had only tombstones without channels, and derived a creation that matches no other | Open. Letting such a creation match any would let a client claim one |

@@ -38,15 +38,25 @@ func ReconcilePush(client, server Side, sender routing.Access, isHub, hasEveryEd
 	}
 	current := server.Routing.Current()
 	mayMove := sender.IsHolder(current.Channels) || hasEveryEdit && current.Author != "" && current.Author == sender.Name
-	isUnanswered := isClaimUnanswered(client.Tree, server, mayMove) && !hasEqualRegisters(client.Tree, server.Tree)
-	state := reconcileClient(client, server, sender, func(move routing.Assignment) bool {
-		// A final move is no claim. A server that lacks it must not merge the bodies that follow it.
-		return move.IsFinal || move.Number > current.Number && isUnanswered
-	})
+	state := reconcileClient(client, server, sender, mayMove)
+	if !sender.IsHolder(server.Routing.History) { // A removal reaches the sender only in a channel of the history.
+		state.History = revtree.UnionChannels(state.History, selectHeldChannels(client.Routing.Channels(), sender))
+	}
 	return limitMove(state, current.Number, sender)
 }
 
-// hasEqualRegisters reports whether both trees have the same latest assignment. A server with a client's has already judged it.
+func selectHeldChannels(channels []string, access routing.Access) []string {
+	return slices.DeleteFunc(slices.Clone(channels), func(channel string) bool { return !access.IsHolder([]string{channel}) })
+}
+
+// hasJudgedMove reports whether server has merged the register entries of move, a migrated move of client. Equal registers do not show
+// that, because a pull may have brought a restatement above those entries. A restatement of the same channels also raises them.
+func hasJudgedMove(client Tree, server Side, move routing.Assignment) bool {
+	return server.Tree.includesRegister(tabletIncrement*move.Number, move.Channels) &&
+		(!containsAll(server.Routing.Channels(), move.Channels) || server.Tree.VersionVector.Dominates(client.VersionVector))
+}
+
+// hasEqualRegisters reports whether both trees have the same latest assignment.
 func hasEqualRegisters(first, second Tree) bool {
 	left, right := first.readRegister(), second.readRegister()
 	return left.number > 0 && left.number == right.number && slices.Equal(left.channels, right.channels)
@@ -83,11 +93,7 @@ func ReconcilePull(client, server Side, access routing.Access) routing.State {
 	if !server.Routing.IsAssigned() || routing.HaveDistinctCreations(client.Routing, server.Routing) {
 		return client.Routing
 	}
-	current, isUnanswered := server.Routing.Current(), isClaimUnanswered(client.Tree, server, true)
-	return reconcileClient(client, server, access, func(move routing.Assignment) bool {
-		isOverruled := server.Tree.includesRegister(tabletIncrement*move.Number, move.Channels)
-		return move.IsFinal || move.Number > current.Number && isUnanswered && !isOverruled
-	})
+	return reconcileClient(client, server, access, true)
 }
 
 // isClaimUnanswered reports whether a claim above the server's number may yet hold. It does if it follows the server's register and
@@ -120,9 +126,13 @@ func HasUnknownHubMove(client, server Side) bool {
 		hasUnknownAssignment(client.Tree, server.Tree, func(rank uint64) bool { return rank == tabletIncrement*number })
 }
 
-// reconcileClient keeps the migrated moves of client for which isKept returns true.
-func reconcileClient(client, server Side, access routing.Access, isKept func(routing.Assignment) bool) routing.State {
-	state := client.Routing
+// reconcileClient keeps the migrated moves of client that may yet hold. mayMove is that of isClaimUnanswered.
+func reconcileClient(client, server Side, access routing.Access, mayMove bool) routing.State {
+	state, currentNumber, isUnanswered := client.Routing, server.Routing.Current().Number, isClaimUnanswered(client.Tree, server, mayMove)
+	isKept := func(move routing.Assignment) bool {
+		// A final move is no claim. A server that lacks it must not merge the bodies that follow it.
+		return move.IsFinal || move.Number > currentNumber && isUnanswered && !hasJudgedMove(client.Tree, server, move)
+	}
 	isClaimedCreation := func(assignment routing.Assignment) bool {
 		return assignment.IsMigrated && assignment.Number == 0 && !assignment.IsFinal
 	}
@@ -220,7 +230,7 @@ func claimCreation(state routing.State, sender routing.Access) routing.State {
 		return state
 	}
 	state.History = slices.DeleteFunc(slices.Clone(state.History), func(channel string) bool { return !mayWrite(sender, channel) })
-	held := slices.DeleteFunc(slices.Clone(state.History), func(channel string) bool { return !sender.IsHolder([]string{channel}) })
+	held := selectHeldChannels(state.History, sender)
 	if len(held) > 0 && len(state.Assignments) > 1 && state.Assignments[1].IsMigrated {
 		state.Assignments = slices.Clone(state.Assignments)
 		state.Assignments[0].Channels = held

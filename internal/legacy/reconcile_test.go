@@ -6,12 +6,10 @@ import (
 
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/routing"
-	"github.com/portmere/coppice/test/knownbug"
 )
 
 // An inflated counter has erased the register entry of the client's unsent move, so both sides read the register of the earlier one.
 func TestClientKeepsAMigratedMoveOnlyIfItsServerJudgesIt(t *testing.T) {
-	knownbug.ExpectFailure(t, 736, "the push claims [b], and the pull keeps [c]")
 	var state revtree.State
 	addRootLeaf(t, &state, false, []string{"b"})
 	addRootLeaf(t, &state, false, []string{"c"})

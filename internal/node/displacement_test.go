@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/node/uploads"
 )
 
 func TestAuthorOfAnAcknowledgedCreationLearnsThatItIsDisplaced(t *testing.T) {
@@ -43,5 +44,39 @@ func TestAuthorOfAHiddenCreationLearnsThatItsDepotHasDisplacedIt(t *testing.T) {
 		if refused := author.getStatus().Refused; len(refused) != 1 || refused[0].ID != "report" {
 			t.Fatalf("the author lists %v as refused, expected the report", refused)
 		}
+	})
+}
+
+// The depot holds an earlier creation when the author pushes, so it forwards that push. The hub merges it into the later creation.
+func TestAuthorOfAForwardedEditLearnsThatItsCreationIsDisplaced(t *testing.T) {
+	runQuarantineTest(t, func(f *quarantineFixture) {
+		channels := []string{"archive", "crew"}
+		f.setGrant("home", channels, nil)
+		home := f.add("home", node.RoleDepot, node.Link{Upstreams: buildURLs("hub"), Channels: channels, Token: "home"})
+		f.mutex.Lock()
+		f.forwarders = []string{"home"}
+		f.mutex.Unlock()
+		waitUntilQuiescent()
+		home.SetOnline(false)
+		f.hub.SetOnline(false)
+		f.peer.SetOnline(false)
+		f.peer.edit("report", "archive")
+		home.edit("report", "archive")
+		time.Sleep(time.Second)
+		f.addSubscriber("creator", node.RoleTablet, "hub", crewChannels, crewChannels).edit("report", "crew")
+		author := f.addSubscriber("author", node.RoleTablet, "home", crewChannels, crewChannels)
+		author.edit("report", "crew")
+		waitUntilQuiescent()
+		author.SetOnline(false)
+		home.reconnect()
+		time.Sleep(time.Minute)
+		f.hub.requireGenerations("report", 1, 1)
+
+		f.hub.reconnect()
+		f.peer.reconnect()
+		time.Sleep(time.Minute)
+		author.SetOnline(true)
+		time.Sleep(3 * time.Minute)
+		author.requireUploadState("report", uploads.StateRefused)
 	})
 }

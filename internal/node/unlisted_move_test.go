@@ -9,9 +9,17 @@ import (
 )
 
 func TestMoveThroughAnUnlistedFormerHolderIsNotLost(t *testing.T) {
+	for name, writeChannels := range map[string][]string{"every channel": nil, "its own channel": {"other"}} {
+		t.Run("the depot writes "+name, func(t *testing.T) { runUnlistedFormerHolderTest(t, writeChannels) })
+	}
+}
+
+// runUnlistedFormerHolderTest gives the depot the write grant * if depotWriteChannels is nil.
+func runUnlistedFormerHolderTest(t *testing.T, depotWriteChannels []string) {
 	runQuarantineTest(t, func(f *quarantineFixture) {
 		f.mutex.Lock()
 		f.grants["tablet"] = store.Access{Name: "tablet", Read: []string{"crew", "other"}, Write: []string{"crew", "archive", "other"}}
+		f.grants["depot"] = store.Access{Name: "depot", Tier: store.TierDepot, Read: []string{"other"}, Write: depotWriteChannels, WriteAll: depotWriteChannels == nil}
 		f.mutex.Unlock()
 		f.hub.edit("order", "other")
 		f.hub.edit("order", "crew")

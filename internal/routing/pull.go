@@ -18,8 +18,9 @@ func Pull(local, served State, access Access, isTreeCovered bool, isTombstone fu
 		merged = Join(local, served).PruneDeletions(isTombstone)
 	}
 	// A lagging depot's provisional copy must not displace or join a final assignment, which no server would send again.
-	// A migrated copy need not lag: its digest stays 0 when a hub makes it final, so the depot never hears of that.
-	if local.Current().IsFinal && !served.Current().IsFinal && !served.isMigrated() && !served.IsAhead(local) && served.IsAssigned() &&
+	// A migrated copy with the current move need not lag: its digest stays 0 when a hub makes it final, so the depot never hears of that.
+	mayLag := !served.isMigrated() || local.IsAhead(served)
+	if local.Current().IsFinal && !served.Current().IsFinal && mayLag && !served.IsAhead(local) && served.IsAssigned() &&
 		served.Assignments[len(served.Assignments)-1].Number <= local.Current().Number {
 		merged.Assignments = local.Assignments
 	}

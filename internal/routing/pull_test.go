@@ -26,3 +26,15 @@ func TestPullOfAMigratedCopyReplacesALostFinalCreation(t *testing.T) {
 		t.Errorf("Pull = %+v, expected %+v", merged, migrated)
 	}
 }
+
+// The depot has issued the creation for a tablet of 0.4.0, and has not heard of the hub's move.
+func TestPullOfALaggingMigratedCopyAddsNoCreation(t *testing.T) {
+	local := Normalize(State{Assignments: []Assignment{
+		{Channels: []string{"b"}, IsMigrated: true, IsFinal: true},
+		{Number: HubStep, Source: []string{"b"}, Channels: []string{"c"}, IsFinal: true, Time: 2},
+	}})
+	served := Normalize(State{Assignments: []Assignment{{Channels: []string{"b"}, IsReadByAuthor: true, IsMigrated: true, Time: 1}}})
+	if merged, _ := Pull(local, served, Access{WriteAll: true}, false, func(Revision) bool { return false }); merged.Digest() != local.Digest() {
+		t.Errorf("Pull = %+v, expected %+v", merged, local)
+	}
+}

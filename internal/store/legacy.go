@@ -33,6 +33,9 @@ func (h *Handle) reconcilePush(c *change, push routing.Push, transfer *revtree.T
 	if transfer != nil && legacy.HasMigratedAssignment(transfer.Routing()) {
 		stored, received := describeSides(c, transfer)
 		push.State = legacy.ReconcilePush(received, stored, access.buildRoutingAccess(), !h.database.isDownstream(), push.HasEveryEdit)
+		if h.replay.isRelease { // The sender may hold the document only by a channel that this hub has never assigned.
+			push.State.History = revtree.UnionChannels(push.State.History, received.Routing.History)
+		}
 	}
 	return push
 }

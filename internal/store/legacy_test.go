@@ -6,6 +6,7 @@ import (
 	"github.com/portmere/coppice/internal/legacy"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/routing"
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -220,4 +221,62 @@ func TestFormerGrantKeepsTheHistoryOfAMigratedHandover(t *testing.T) {
 	require.NoError(t, pushAlteredState(t, tablet, server, buildLegacyAlteration(map[string]uint64{"office": 2})))
 	require.NoError(t, pushWholeState(t, depot.Handle, hub.db.WithAccess(depotAccess), "a").Err)
 	requireEqual(t, "leaf count", len(hub.getLeaves("a")), 2)
+}
+
+// pullRestatement returns a tablet with an unsent move of 0.4.0 to targetChannel. A leaf of another channel has made
+// the hub restate the register above the entries of that move, and the tablet has pulled the result.
+func pullRestatement(t *testing.T, targetChannel string) (hub, tablet *fixture) {
+	hub, tablet = newHub(t), newFixture(t)
+	oldTablet, creator := newFixture(t), newFixture(t)
+	hub.put("a", "1", "crew", "site")
+	copyDocument(t, hub.Handle, oldTablet.Handle, "a", true)
+	oldTablet.put("a", "moved", targetChannel)
+	require.NoError(t, pushAlteredState(t, oldTablet, tablet.Handle, buildLegacyAlteration(map[string]uint64{targetChannel: 2})))
+	creator.put("a", "created again", "office")
+	require.NoError(t, copyDocument(t, creator.Handle, hub.Handle, "a", false).Err)
+	hub.requireAssignment(0, "crew", "site")
+	require.NoError(t, copyDocument(t, hub.Handle, tablet.Handle, "a", true).Err)
+	return hub, tablet
+}
+
+var moverAccess = Access{Name: "tablet", Read: []string{"crew"}, WriteAll: true}
+
+func TestMigratedMoveHoldsAfterThePullOfARestatement(t *testing.T) {
+	for name, targetChannel := range map[string]string{"to another channel": "other", "to one of the current channels": "site"} {
+		t.Run(name, func(t *testing.T) {
+			hub, tablet := pullRestatement(t, targetChannel)
+			require.NoError(t, copyDocument(t, tablet.Handle, hub.db.WithAccess(moverAccess), "a", false).Err)
+			hub.requireAssignment(1, targetChannel)
+		})
+	}
+}
+
+func TestMoveOfAnOldTabletHoldsAfterThePullOfARestatement(t *testing.T) {
+	knownbug.ExpectFailure(t, 1265, "stored number = 0, expected 1")
+	hub, tablet := pullRestatement(t, "other")
+	require.NoError(t, pushAlteredState(t, tablet, hub.db.WithAccess(moverAccess), buildLegacyAlteration(nil)))
+	hub.requireAssignment(1, "other")
+}
+
+// The hub has regained the document from a tablet that may not write its first channel, so its history lacks that channel.
+func TestFormerHolderOfAMigratedDocumentGetsItsChannelByARelease(t *testing.T) {
+	for name, access := range map[string]Access{"own channel": buildCrewAccess("crew"), "every channel": {Name: "holder", Read: []string{"crew"}, WriteAll: true}} {
+		t.Run("the holder writes "+name, func(t *testing.T) {
+			hub, holder, mover := newHub(t), newFixture(t), newFixture(t)
+			mover.put("a", "1", "crew", "other")
+			require.NoError(t, pushAlteredState(t, mover, holder.Handle, buildLegacyAlteration(nil)))
+			mover.put("a", "moved", "other")
+			require.NoError(t, pushAlteredState(t, mover, hub.db.WithAccess(buildCrewAccess("other")), buildLegacyAlteration(map[string]uint64{"other": 2})))
+
+			require.ErrorIs(t, pushWholeState(t, holder.Handle, hub.db.WithAccess(access), "a").Err, ErrForbidden)
+			records := hub.db.ListPendingRecords()
+			requireEqual(t, "record count", len(records), 1)
+			require.NoError(t, hub.db.ReleasePendingRecord(records[0].ID, false))
+			require.NoError(t, pushWholeState(t, holder.Handle, hub.db.WithAccess(access), "a").Err)
+			hub.requireCurrentChannels("a", "other")
+			repeatedIDs, err := hub.db.WithAccess(access).RepeatRemovals([]string{"a"}, []string{"crew"})
+			require.NoError(t, err)
+			requireEqual(t, "repeated removals", repeatedIDs, []string{"a"})
+		})
+	}
 }

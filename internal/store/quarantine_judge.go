@@ -88,14 +88,14 @@ func (d *Database) judgePushOnce(record *PendingRecord, push *pendingPush, hasSt
 	if authority == nil {
 		return errNoAuthority
 	}
-	var shared, editor SenderRights
+	var author, shared, editor SenderRights
 	hasUnlistedForwarder := false
 	for index, sender := range record.Senders {
 		rights, err := (*authority).FindRights(d, sender, record.ReceivedAt)
 		if err != nil {
 			return err
 		} else if index == 0 {
-			shared, editor = rights, rights
+			author, shared, editor = rights, rights, rights
 		} else if limit := rights.Access; !slices.Contains(shared.Forwarders, sender.Name) && !limit.IsFull() {
 			shared, hasUnlistedForwarder = shared.limitTo(limit), true
 			if !limit.WriteAll {
@@ -105,14 +105,27 @@ func (d *Database) judgePushOnce(record *PendingRecord, push *pendingPush, hasSt
 	}
 	mover := d.newReplayHandle(shared)
 	mover.replay.hasStaleRights = hasStaleRights
-	if hasUnlistedForwarder {
-		h := d.newReplayHandle(editor)
-		h.replay.forbidsMoves, h.replay.hasStaleRights = true, hasStaleRights
+	// replayEdit sets the effect that mover requires, unless it merges push or refuses it for another reason than a move.
+	replayEdit := func(rights SenderRights, isDryRun bool) (isMove bool, _ error) {
+		h := d.newReplayHandle(rights)
+		h.replay.forbidsMoves, h.replay.isDryRun, h.replay.hasStaleRights = true, isDryRun, hasStaleRights
 		err := h.replayPush(record.DocumentID, push)
-		if refusal, isRefusal := errors.AsType[*RefusalError](err); !isRefusal || refusal.Reason != routing.ReasonMoveForbidden {
+		refusal, isRefusal := errors.AsType[*RefusalError](err)
+		if isMove = isRefusal && refusal.Reason == routing.ReasonMoveForbidden; isMove {
+			mover.replay.required = h.replay.refused
+		}
+		return isMove, err
+	}
+	// Limited grants would skip the author's move, as they do a former holder's.
+	if editor.Access.Name != author.Access.Name {
+		if _, err := replayEdit(author, true); err != nil && !isVerdict(err) {
 			return err
 		}
-		mover.replay.required = h.replay.refused
+	}
+	if hasUnlistedForwarder && mover.replay.required == 0 {
+		if isMove, err := replayEdit(editor, false); !isMove {
+			return err
+		}
 	}
 	err := mover.replayPush(record.DocumentID, push)
 	if hasUnlistedForwarder && errors.Is(err, ErrForbidden) {
@@ -144,6 +157,8 @@ type replayOptions struct {
 	forbidsMoves bool
 	// refused is the effect of the pushes that forbidsMoves has refused. A push without the required effect is refused.
 	refused, required pushEffect
+	// isDryRun leaves the document unchanged by an admitted push.
+	isDryRun bool
 	// forbidsChanges refuses every push that the document does not cover.
 	forbidsChanges bool
 	// hasStaleRights is nil, or has the effect of forbidsChanges while it returns true.

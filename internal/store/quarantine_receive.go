@@ -204,6 +204,9 @@ func (h *Handle) holdTransfer(batch *MergeBatch, incoming *Incoming, refusal err
 		d.pending.updateEntry(record.ID, func(entry *pendingEntry) { entry.Reason, entry.isAccepted = record.Reason, false })
 	}
 	if isFound, answer := d.findAnswer(&record); isFound {
+		if answer == nil && h.mayHoldDisplacedState(incoming.ID) { // A hub has accepted the push into a creation that has lost since.
+			answer = heldPushError{errDisplacesStored}
+		}
 		return MergeResult{Err: answer}
 	}
 	if err := h.checkPendingQuota(&record, nil); err != nil {

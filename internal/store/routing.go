@@ -100,6 +100,9 @@ func (h *Handle) admitChange(server routing.Server, c *change, push routing.Push
 	}
 	switch admission.Reason {
 	case routing.ReasonNone:
+		if h.replay.isDryRun {
+			return routing.Admission{}, errCovered
+		}
 		if len(admission.State.History) == len(c.state.Routing().History) && !admission.DisplacesStored {
 			return admission, nil
 		}
