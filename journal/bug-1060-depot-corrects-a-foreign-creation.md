@@ -12,6 +12,7 @@ If the hub already has the creation, the move can wait in the quarantine. Nothin
 - Giving any depot those rights lets it claim a hub's order, whose creation has no author either, on the other hub, and move it to itself.
 - If the hub names the depot as the author, its creation differs from the copies on that depot and its tablets, which then count as another document.
 
-The depot would have to name itself when it issues the creation.
+The depot would have to name itself when it issues the creation. That has a cost too: two depots, or a depot and a hub, that create one id in an unserved channel
+would then have distinct creations, and a conflict would become a quarantined record. Naming itself only at the correction avoids that, but helps only while no hub has the creation.
 
 **Test.** `TestDepotUploadsItsCorrectionOfACreationOutsideItsChannels` is expected to fail.

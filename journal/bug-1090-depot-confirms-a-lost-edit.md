@@ -37,15 +37,15 @@ Every start of the hub counts, also with an intact disk. After it, a retained ed
 A stale state that a tablet offers for such a marker becomes a pending record. None of this was timed.
 After a restart, a stale tablet's sync with its depot moved 3.3 MB instead of 28 KB (200 orders with a photo of 100 KB each, one run).
 
-**Open.** A tester model found two regressions, [1160](bug-1160-reader-refused-after-a-hub-restart.md) and [1161](bug-1161-repeated-uploads-exceed-the-pending-limit.md),
-and a case that the fix covers only in part, [1162](bug-1162-lost-edits-return-slowly.md). The fix stays, because none of them lost an edit.
+**Follow-up.** A tester model found two regressions, [1160](bug-1160-reader-refused-after-a-hub-restart.md) and [1161](bug-1161-repeated-uploads-exceed-the-pending-limit.md),
+and a case that the fix covers only in part, [1162](bug-1162-lost-edits-return-slowly.md). None of them lost an edit. Their files have the fixes.
 
 **Tests.** `TestDepotForwardsARetainedEditThatTheOnlyHubHasLost`, `TestRetainedEditIsDroppedOnlyAfterABackupThatHoldsIt` and `TestTabletRepeatsARetainedEditThatARemovalNoLongerCovers`.
 The script passes with the tablet returning before and after the next backup.
 No test needs the epoch of a depot's *retained* document: in two histories that were tried, the hub regained the edit without it.
 
 **Simulation.** With one hub, documents of 0.4.0 and frequent empty disks in every seed, 14 of the seeds 1 to 11,000 failed before the fix, and 8 after it.
-The fix also changes the interleavings, so not every difference is its effect. "A tablet has not uploaded" fell from 3 seeds to none. The eight that remained had other causes:
+The fix also changes the interleavings, so not every difference is its effect. "A tablet has not uploaded" fell from 3 seeds to none. The eight that remained had other causes. With their fixes, all 11,000 seeds pass.
 
 | Seeds | Symptom | Bug |
 |---|---|---|

@@ -13,6 +13,7 @@ It failed with 300, 1,000 and 3,000 orders, and passed with 20. With 3,000 it pa
 **Cause.** The tablet has no push checkpoint for the depot, so it offers what it holds. The depot's eviction markers used to cover that push.
 After the restart they are unverified, so `isTransferCovered` returns false, and the depot checks the write grant.
 
-**Fix.** None was tried, for lack of time.
+**Fix.** An unverified marker matters only if the push can become a pending record. That of a credential without a write grant cannot, so the marker covers it.
+The removal stays unverified, so the tablet drops no retained edit for it.
 
-**Test.** `TestReaderSyncsReassignedOrdersAfterARestartOfTheOnlyHub` is expected to fail.
+**Test.** `TestReaderSyncsReassignedOrdersAfterARestartOfTheOnlyHub`.

@@ -13,6 +13,12 @@ The later syncs succeeded, and the tablet dropped the orders. It passed with 1,5
 **Cause.** After the restart the depot's eviction markers are unverified, so the tablet uploads its retained edits again, and no marker covers them.
 Each becomes a pending record. The tablet uploads faster than the depot forwards, and reaches `MaxPendingRecords`, which is 1,000.
 
-**Fix.** None was tried, for lack of time.
+**Fix.** Such a record counts against the quota of forwarded tombstones, 16,000, until a hub refuses it. That holds only for a sender's first record of a document
+whose marker covers the push, so a device cannot fill its depot's quota on the hub with states of one id. The limit of 4 GiB stays.
 
-**Test.** `TestRetainedEditsAreNotRefusedAfterARestartOfTheOnlyHub` is expected to fail. It delays the depot's link to the hub, so 2,000 edits suffice.
+| Rejected on paper | Why |
+|---|---|
+| The larger quota for every forwarded record | One device at a cut-off depot could fill that depot's whole quota on the hub |
+| A depot keeps trusting its markers if the hub's epoch log shows no loss | Its checkpoint does not cover a marker from another upstream, and a real restore needs the uploads anyway |
+
+**Test.** `TestRetainedEditsAreNotRefusedAfterARestartOfTheOnlyHub`. It delays the depot's link to the hub, so 2,000 edits suffice.

@@ -21,6 +21,12 @@ With the fix, no tablet dropped an edit, also after a second backup. Without ste
 `probeRemovals` requests one retained document at a time, and `followRemovals` requests the others only after a drop. An edit that returns to the channel is no drop.
 Tablets of 0.4.0 and 0.5.0 do not know the unverified flag.
 
-**Fix.** None was tried, for lack of time.
+**Fix.** An unverified answer that repeats an upload makes all other retained documents due, once for each probe. A depot omits the flag
+for a document of which it has that sender's record, so a cut-off depot does not get the same uploads after each probe.
 
-**Test.** `TestLostEditsReturnThroughADepotThatHasAcknowledgedThem` is expected to fail. With 20 edits, its four syncs returned 4. It does not cover old tablets.
+**Cost.** After any restart of the only hub, a tablet uploads all its retained edits in its next sync with the depot. It did so before only after the next backup.
+
+**Open.** Tablets of 0.4.0 and 0.5.0 ignore the flag, and return these edits only in a sync with the hub. A depot could void their push checkpoints in each new epoch,
+but every restart of the hub would then make all their documents pending.
+
+**Tests.** `TestLostEditsReturnThroughADepotThatHasAcknowledgedThem` and `TestRetainedEditsAreRepeatedOnceAtACutOffDepot`. `TestLostEditsOfAnOldTabletReturnThroughADepot` is expected to fail.

@@ -20,3 +20,7 @@ A tablet that may only read listed an order as refused that it had only download
 because it could otherwise fill 4 GiB on every depot, so its refusal remains.
 
 **Moved to `docs/limits.md`.** With a hub on a volume snapshot, the depot and the tablet have the same data in both histories. The test now checks the refusal and its end.
+
+**Open again, and not built.** The two histories differ if the depot has met the restored hub: it then knows that the epoch of the reader's pull has ended below the reader's position.
+A fix needs three parts. The depot keeps its upstreams' epoch logs across a restart, and answers with a code of its own while it has neither that evidence nor a connected upstream.
+The tablet omits that answer from its status and from the result of its sync, for a state that a hub has sent. The depot cannot just acknowledge the push, because it cannot tell a download from the reader's own edit.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/node/uploads"
+	"github.com/portmere/coppice/test/knownbug"
 )
 
 func TestAuthorOfAnAcknowledgedCreationLearnsThatItIsDisplaced(t *testing.T) {
@@ -78,5 +79,26 @@ func TestAuthorOfAForwardedEditLearnsThatItsCreationIsDisplaced(t *testing.T) {
 		author.SetOnline(true)
 		time.Sleep(3 * time.Minute)
 		author.requireUploadState("report", uploads.StateRefused)
+	})
+}
+
+// The depot only forwards the creation, so it has no record of the displacement.
+func TestAuthorOfAForwardedCreationLearnsThatItIsDisplaced(t *testing.T) {
+	knownbug.ExpectFailure(t, 1266, "tablet reports {State:uploaded")
+	runQuarantineTest(t, func(f *quarantineFixture) {
+		f.hub.SetOnline(false)
+		f.peer.SetOnline(false)
+		f.peer.edit("report", "archive")
+		time.Sleep(time.Second)
+		f.tablet.edit("report", "crew")
+		f.uploadEdits()
+		f.hub.requireGenerations("report", 1)
+		f.hub.reconnect()
+		f.peer.reconnect()
+		for range 4 {
+			time.Sleep(time.Minute)
+			f.uploadEdits()
+		}
+		f.tablet.requireUploadState("report", uploads.StateRefused)
 	})
 }

@@ -113,6 +113,7 @@ func (r *uploadRecorder) recordReplicas(m *protocol.Acknowledgement) {
 	if current.Sequence >= l.stored.Replicas.Sequence {
 		l.stored.Replicas = current
 	}
+	l.stored.Ledger = l.stored.Ledger.AddReplicas(r.epoch, current)
 	l.followReplicasLocked()
 	l.mutex.Unlock()
 	isHub := isFullReplica(Role(r.peer.Role), r.peer.HeldChannels)

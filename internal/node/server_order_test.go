@@ -8,7 +8,6 @@ import (
 
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/store"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -141,7 +140,6 @@ func TestForeignDepotDoesNotHideTheRefusalOfAHolder(t *testing.T) {
 }
 
 func TestFailoverToACutOffForeignDepotKeepsARefusal(t *testing.T) {
-	knownbug.ExpectFailure(t, 1131, "the tablet has 0 pending edits after the failover")
 	runQuarantineTest(t, func(f *quarantineFixture) {
 		home := f.addHomeDepot()
 		f.setUnreachable("hub")

@@ -3,7 +3,9 @@ package node_test
 import (
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/require"
 )
@@ -95,4 +97,43 @@ func TestCreationAndItsCorrectionPassAnUnlistedDepotTogether(t *testing.T) {
 		f.requireQuarantine(0)
 		f.peer.requireGenerations("report", 3)
 	})
+}
+
+// The hubs refuse the move through the unlisted depot, and accept it through the listed one.
+func TestRefusalEndsWhenTheHubsConfirmAForeignDepotsUpload(t *testing.T) {
+	for _, isManual := range []bool{false, true} {
+		runQuarantineTest(t, func(f *quarantineFixture) {
+			f.setGrant("listed", []string{"other"}, nil)
+			listed := f.add("listed", node.RoleDepot, node.Link{Upstreams: buildURLs("hub"), Channels: []string{"other"}, Token: "listed"})
+			f.mutex.Lock()
+			f.forwarders = []string{"listed"}
+			f.mutex.Unlock()
+			waitUntilQuiescent()
+			listed.stop()
+			f.connectTablet("depot", "listed")
+			f.tablet.edit("order", "archive")
+			f.uploadEdits()
+			f.uploadEdits()
+			f.requireRefusal("forwarders")
+
+			f.depot.stop()
+			f.setUnreachable("hub")
+			listed.restartFrom(listed.disk)
+			require.NoError(f.t, f.tablet.SetLink(node.Link{Database: databaseName, Upstreams: buildURLs("depot", "listed"), Channels: crewChannels, Token: "tablet", Manual: isManual}))
+			f.tablet.edit("report", "crew")
+			time.Sleep(time.Minute)
+			f.uploadEdits()
+			f.requireRefusal("forwarders")
+			f.tablet.requireBacklog(1, 1)
+
+			f.setUnreachable("")
+			listed.reconnect()
+			time.Sleep(time.Minute)
+			f.peer.requireGenerations("order", 2)
+			if isManual {
+				f.uploadEdits()
+			}
+			f.requireUploaded()
+		})
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/bubbletest"
 	"github.com/portmere/coppice/test/knownbug"
@@ -54,7 +55,6 @@ func (f *singleHubFixture) retainEdits() {
 }
 
 func TestReaderSyncsReassignedOrdersAfterARestartOfTheOnlyHub(t *testing.T) {
-	knownbug.ExpectFailure(t, 1160, "the credential has no write grant")
 	bubbletest.Run(t, func(t *testing.T) {
 		f := newSingleHubFixture(t, 1000)
 		f.createOrders()
@@ -71,7 +71,6 @@ func TestReaderSyncsReassignedOrdersAfterARestartOfTheOnlyHub(t *testing.T) {
 }
 
 func TestRetainedEditsAreNotRefusedAfterARestartOfTheOnlyHub(t *testing.T) {
-	knownbug.ExpectFailure(t, 1161, "pending records have reached their limit")
 	bubbletest.Run(t, func(t *testing.T) {
 		f := newSingleHubFixture(t, 2*store.MaxPendingRecords, "crew")
 		f.createOrders()
@@ -88,10 +87,12 @@ func TestRetainedEditsAreNotRefusedAfterARestartOfTheOnlyHub(t *testing.T) {
 	})
 }
 
-func TestLostEditsReturnThroughADepotThatHasAcknowledgedThem(t *testing.T) {
-	knownbug.ExpectFailure(t, 1162, "documents, expected 100")
+func runLostEditsTest(t *testing.T, disabledTabletCapabilities protocol.Capabilities) {
 	bubbletest.Run(t, func(t *testing.T) {
 		f := newSingleHubFixture(t, 100, "crew")
+		f.tuning.DisabledCapabilities = disabledTabletCapabilities
+		f.tablet.restartFrom(f.tablet.disk)
+		f.tuning.DisabledCapabilities = 0
 		backup := f.hub.takeConfirmedBackup()
 		f.createOrders()
 		f.retainEdits()
@@ -100,5 +101,34 @@ func TestLostEditsReturnThroughADepotThatHasAcknowledgedThem(t *testing.T) {
 		waitUntilQuiescent()
 		f.tablet.syncRepeatedly()
 		f.hub.requireDocumentCount(100)
+	})
+}
+
+func TestLostEditsReturnThroughADepotThatHasAcknowledgedThem(t *testing.T) { runLostEditsTest(t, 0) }
+
+func TestLostEditsOfAnOldTabletReturnThroughADepot(t *testing.T) {
+	knownbug.ExpectFailure(t, 1162, "documents, expected 100")
+	runLostEditsTest(t, protocol.CapabilityVersion6)
+}
+
+// The depot has heard of the hub's new epoch, and cannot verify its markers.
+func TestRetainedEditsAreRepeatedOnceAtACutOffDepot(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
+		f := newSingleHubFixture(t, 20, "crew")
+		f.createOrders()
+		f.retainEdits()
+		f.hub.restartFrom(f.hub.disk)
+		waitUntilQuiescent()
+		f.hub.stop()
+		f.tablet.syncRepeatedly()
+		if count := f.depot.getDatabase().CountPendingRecords(); count != 20 {
+			t.Fatalf("the depot has %d pending records, expected 20", count)
+		}
+
+		sequence := f.tablet.getDatabase().DurableSequence()
+		f.tablet.syncRepeatedly()
+		if changeCount := f.tablet.getDatabase().DurableSequence() - sequence; changeCount != 0 {
+			t.Errorf("further syncs have made %d changes on the tablet, expected none", changeCount)
+		}
 	})
 }

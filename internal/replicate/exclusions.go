@@ -16,18 +16,23 @@ type exclusionFilter struct {
 	ids, selectedIDs []string
 }
 
-// limitExclusions shortens a long list to the documents that the peer may hold. If that is still too long, the result covers nothing.
+// limitExclusions shortens a long list, or any for a tablet that evicts nothing, to the documents that the peer may hold.
+// If that is still too long, the result covers nothing.
 func (a *acknowledger) limitExclusions(replicas protocol.Replicas) protocol.Replicas {
 	filter := &a.exclusionFilter
-	if len(replicas.Excluded) < protocol.MaxReportedDeferred {
+	if len(replicas.Excluded) == 0 || len(replicas.Excluded) < protocol.MaxReportedDeferred && (a.peer.Role != tabletRole || a.peer.HasOnDemandNodes) {
 		*filter = exclusionFilter{}
 		return replicas
 	}
 	if sequence := a.database.DurableSequence(); sequence != filter.sequence || !slices.Equal(replicas.Excluded, filter.ids) {
-		selectedIDs, err := a.options.Handle.SelectAccessibleDocuments(replicas.Excluded)
+		accessibleIDs, err := a.options.Handle.SelectAccessibleDocuments(replicas.Excluded)
 		if err != nil {
 			return protocol.Replicas{}
 		}
+		selectedIDs := slices.DeleteFunc(slices.Clone(replicas.Excluded), func(id string) bool {
+			_, isAccessible := slices.BinarySearch(accessibleIDs, id)
+			return !isAccessible && !a.options.Handle.HasOwnRecord(id)
+		})
 		*filter = exclusionFilter{sequence, replicas.Excluded, selectedIDs}
 	}
 	replicas.Excluded = filter.selectedIDs

@@ -137,13 +137,20 @@ const (
 	maxReportDelay = 10 * time.Second
 )
 
-// addReplicaReport completes a new acknowledgement. A tablet has no clients, and needs a report only to evict attachments.
+// addReplicaReport completes a new acknowledgement. A tablet has no clients. It needs a report only to evict attachments,
+// and to learn whether the hubs hold what a depot without one of its channels has forwarded.
 func (a *acknowledger) addReplicaReport(message *protocol.Acknowledgement) {
 	message.FeedComplete = a.checkpoint.feedComplete
-	isClientOfServer := a.options.GetReplicas != nil && !a.local.Peer && (a.peer.Role != tabletRole || a.peer.HasOnDemandNodes)
+	isClientOfServer := a.options.GetReplicas != nil && !a.local.Peer && (a.peer.Role != tabletRole || a.peer.HasOnDemandNodes || a.isForeignDepot())
 	if (isClientOfServer || a.isBetweenFullReplicas()) && a.peer.ReplicaID != 0 {
 		message.Report = a.buildReport(a.database.DurableSequence(), minReportDelay)
 	}
+}
+
+// isForeignDepot reports whether this node is a depot that lacks a channel of its client, which has CapabilityVersion6.
+func (s *session) isForeignDepot() bool {
+	return s.local.Role == "depot" && s.local.HeldChannels != nil && s.hasCapability(protocol.CapabilityVersion6) &&
+		len(FindMissingChannels(s.peer.RequestedChannels, s.local)) > 0
 }
 
 func (s *session) isBetweenFullReplicas() bool {

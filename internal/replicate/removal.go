@@ -38,7 +38,8 @@ func (s *session) encodeRemoval(request *store.TransferRequest, transfer *store.
 	return protocol.Document{
 		Kind: protocol.KindRemoval, VersionVector: removal.VersionVector, Channels: removal.Channels, Confirmed: removal.Confirmed, Sequence: transfer.Sequence,
 		Replicated:           removal.Confirmed && !removal.IsSingleCopy,
-		RequestsFingerprints: removal.RequestsFingerprints, IsDisplaced: removal.IsDisplaced, IsUnverified: isUnverified,
+		RequestsFingerprints: removal.RequestsFingerprints, IsDisplaced: removal.IsDisplaced,
+		IsUnverified: isUnverified && s.hasCapability(protocol.CapabilityVersion6) && !s.options.Handle.HasForwardedPush(documentID),
 	}
 }
 
@@ -69,12 +70,13 @@ func (s *session) decodeRemoval(document *protocol.Document) *store.Removal {
 func (q *retryQueue) probeRemovals() {
 	if q.hasUpstreamPeer() && time.Since(q.probeTime) >= q.probeDelay {
 		q.probeTime, q.probeDelay = time.Now(), backoff.Backoff{Min: minRetryDelay / 2, Max: maxRetryDelay / 2}.Double(q.probeDelay)
+		q.database.NoteRemovalProbe()
 		q.options.Handle.ProbeUnconfirmedRemoval()
 		q.database.ProbeRetainedDocument(q.peer.Name, q.peer.Role == "hub")
 	}
 }
 
-// followRemovals requests the other hidden documents in this round, once one is dropped.
+// followRemovals requests the other hidden documents in this round, once one is dropped, or uploaded again because its removal is unverified.
 func (q *retryQueue) followRemovals(merge *frameMerge) (hasRemoval bool) {
 	var droppedSequence uint64
 	hasConfirmation := false
@@ -83,16 +85,18 @@ func (q *retryQueue) followRemovals(merge *frameMerge) (hasRemoval bool) {
 			continue
 		}
 		hasRemoval, hasConfirmation = true, hasConfirmation || merge.batch.Documents[i].Removal.Confirmed
-		if result.Changed && !merge.batch.Documents[i].Removal.IsUnverified {
+		removal, releasedCount := merge.batch.Documents[i].Removal, 0
+		if result.Changed && !removal.IsUnverified {
 			q.probeDelay = 0
 		}
-		if !result.Dropped {
-			continue
+		if result.Dropped {
+			releasedCount = q.options.Handle.ReleaseUnconfirmedRemovals()
+		} else if result.Changed && removal.IsUnverified {
+			releasedCount = q.options.Handle.ReleaseAfterProbe()
 		}
-		releasedCount := q.options.Handle.ReleaseUnconfirmedRemovals()
 		if result.HasDroppedUpload {
 			releasedCount += q.database.ReleaseRetainedDocuments()
-			droppedSequence = max(droppedSequence, merge.batch.Documents[i].Removal.Sequence)
+			droppedSequence = max(droppedSequence, removal.Sequence)
 		}
 		if releasedCount > 0 {
 			q.listsRefetches, q.refetchPosition = true, ""

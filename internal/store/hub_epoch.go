@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -17,6 +18,8 @@ type hubEpochs struct {
 	idsByShard map[string]uint64
 	// combinedID is the XOR of idsByShard.
 	combinedID atomic.Uint64
+	// hasProbed is set from NoteRemovalProbe until ReleaseAfterProbe.
+	hasProbed atomic.Bool
 }
 
 // initialize takes the stored value of hubEpochsKey.
@@ -51,8 +54,40 @@ func (t *transaction) hasUnverifiedMarker(c *change) bool {
 	return len(c.evictedVersion) > 0 && !c.isEvictedVersionReplicated && c.hubEpochID != t.database.GetHubEpochID()
 }
 
+// A repeatedPushError refuses a push that an unverified eviction marker covers, which therefore becomes a pending record.
+type repeatedPushError struct{ error }
+
+func (e repeatedPushError) Unwrap() error { return e.error }
+
+// HasForwardedPush reports whether this node has an unrefused record of id from the sender of h, which need not upload id again.
+func (h *Handle) HasForwardedPush(id string) bool {
+	return slices.ContainsFunc(h.listOwnRecords(id), func(entry pendingEntry) bool { return !entry.IsRefused && !entry.IsDiscarded })
+}
+
+// HasOwnRecord reports whether this node has a record of id from the sender of h.
+func (h *Handle) HasOwnRecord(id string) bool { return len(h.listOwnRecords(id)) > 0 }
+
+// listOwnRecords returns the records of id whose last sender is that of h.
+func (h *Handle) listOwnRecords(id string) []pendingEntry {
+	return slices.DeleteFunc(h.database.pending.listForDocument(id), func(entry pendingEntry) bool {
+		return len(entry.Senders) == 0 || entry.GetLastSender() != h.getSenderName()
+	})
+}
+
 // VerifyRemoval requests id from an upstream once, whose answer replaces an unverified confirmation.
 func (d *Database) VerifyRemoval(id string) { d.refetches.queries.addQuery(id) }
+
+// NoteRemovalProbe precedes the request of one hidden or retained document.
+func (d *Database) NoteRemovalProbe() { d.backups.hubEpochs.hasProbed.Store(true) }
+
+// ReleaseAfterProbe follows an unverified removal, and makes the other hidden and retained documents due. It returns how many were not.
+// It does so once for each probe, because their answers may be unverified again.
+func (h *Handle) ReleaseAfterProbe() int {
+	if !h.database.backups.hubEpochs.hasProbed.Swap(false) {
+		return 0
+	}
+	return h.ReleaseUnconfirmedRemovals() + h.database.ReleaseRetainedDocuments()
+}
 
 // repeatUnverifiedUpload uploads the hidden document c again if removal shows that the hub may have lost it. An unverified
 // removal counts only as the answer to a probe, which has left its queue, because an upstream also answers each upload with one.

@@ -74,6 +74,8 @@ type PendingRecord struct {
 	AwaitsDocument bool `json:"awaits_document,omitzero"`
 	// HasOnlyTombstones marks, on a forwarder, a stock push that has only tombstones. See quarantine_tombstones.go.
 	HasOnlyTombstones bool `json:"only_tombstones,omitzero"`
+	// IsRepeated marks, on a forwarder, the first push of a sender that an unverified eviction marker covers. See hub_epoch.go.
+	IsRepeated bool `json:"repeated,omitzero"`
 	// IsDiscarded marks a record without content, which keeps the same push from being stored again.
 	IsDiscarded bool `json:"discarded,omitzero"`
 	// IsLost accompanies IsDiscarded if damage has taken the content. The same push is then stored again.

@@ -111,15 +111,15 @@ func (x *pendingIndex) listForSender(name string) []pendingEntry {
 	return x.copyEntries(func() map[string]*pendingEntry { return x.bySender[name] })
 }
 
-// measureSender returns the size of the open records of name, and the count of its forwarded tombstones or else of its other records.
-func (x *pendingIndex) measureSender(name string, countsTombstones bool) (recordCount, byteCount int64) {
+// measureSender returns the size of the open records of name, and the count of those whose hasForwardingQuota equals the argument.
+func (x *pendingIndex) measureSender(name string, hasForwardingQuota bool) (recordCount, byteCount int64) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	for _, entry := range x.bySender[name] {
 		if !entry.isOpen() {
 			continue
 		}
-		if byteCount += entry.ByteCount; entry.isForwardedTombstone() == countsTombstones {
+		if byteCount += entry.ByteCount; entry.hasForwardingQuota() == hasForwardingQuota {
 			recordCount++
 		}
 	}

@@ -126,10 +126,10 @@ func (h *Handle) getQuotaFactor() int64 {
 func (h *Handle) checkPendingQuota(record *PendingRecord, attachments []revtree.Attachment) error {
 	factor := h.getQuotaFactor()
 	maxRecordCount := factor * MaxPendingRecords
-	if record.isForwardedTombstone() {
+	if record.hasForwardingQuota() {
 		maxRecordCount = maxForwardedTombstones
 	}
-	recordCount, byteCount := h.database.pending.measureSender(h.getSenderName(), record.isForwardedTombstone())
+	recordCount, byteCount := h.database.pending.measureSender(h.getSenderName(), record.hasForwardingQuota())
 	if recordCount < maxRecordCount && byteCount+sumLengths(attachments) <= factor*MaxPendingBytes {
 		return nil
 	}
@@ -200,6 +200,7 @@ func (h *Handle) holdTransfer(batch *MergeBatch, incoming *Incoming, refusal err
 		return MergeResult{Err: err}
 	}
 	record.SourceID = incoming.ID
+	record.IsRepeated = errors.As(refusal, new(repeatedPushError)) && len(h.listOwnRecords(incoming.ID)) == 0
 	if d.isHub() {
 		d.pending.updateEntry(record.ID, func(entry *pendingEntry) { entry.Reason, entry.isAccepted = record.Reason, false })
 	}

@@ -20,7 +20,10 @@ func (p *pendingPush) hasOnlyTombstones() bool {
 	return p != nil && p.Transfer == nil && len(p.blobs) == 0 && !slices.ContainsFunc(p.Edits, func(edit Edit) bool { return !edit.Deleted })
 }
 
-func (r *PendingRecord) isForwardedTombstone() bool { return r.HasOnlyTombstones && !r.IsRefused }
+// hasForwardingQuota reports whether r counts against maxForwardedTombstones instead of MaxPendingRecords.
+func (r *PendingRecord) hasForwardingQuota() bool {
+	return (r.HasOnlyTombstones || r.IsRepeated) && !r.IsRefused
+}
 
 // setVerdict takes a hub's refusal of the push in r.
 func (r *PendingRecord) setVerdict(refusal error, push *pendingPush) {

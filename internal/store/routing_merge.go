@@ -36,10 +36,13 @@ func (h *Handle) routeTransfer(t *transaction, c *change, transfer *revtree.Tran
 		}
 		admission, err = h.admitChange(d.describeServer(c), c, push, transfer)
 	}
-	if errors.Is(err, ErrForbidden) && h.isTransferCovered(t, c, transfer) {
-		err = errCovered
+	switch {
+	case !errors.Is(err, ErrForbidden) || !h.isTransferCovered(t, c, transfer):
+		return admission, err
+	case t.hasUnverifiedMarker(c) && errors.As(err, new(*RefusalError)): // A sender without a write grant gets no record, and so another error.
+		return admission, repeatedPushError{err}
 	}
-	return admission, err
+	return admission, errCovered
 }
 
 // needsRoutingDot reports whether the version vector must advance when a merge changes the routing state from stored to admitted.
@@ -102,7 +105,7 @@ func (d *Database) routePull(c *change, transfer *revtree.Transfer) routing.Admi
 func (h *Handle) isTransferCovered(t *transaction, c *change, transfer *revtree.Transfer) bool {
 	required := transfer.ListWriterEntries()
 	if c.state.LeafCount() == 0 {
-		return len(required) > 0 && !t.hasUnverifiedMarker(c) && c.evictedVersion.Proves(c.id, required)
+		return len(required) > 0 && c.evictedVersion.Proves(c.id, required)
 	}
 	// After an import without a version vector, a reader has entries that no node can bring here.
 	isReadOnly := !h.access.WriteAll && len(h.write) == 0

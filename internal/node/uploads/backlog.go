@@ -16,10 +16,38 @@ type Backlog struct {
 	Refusals Refusals
 }
 
+// resolveNewest is GetNewest with the refusals of earlier servers among the relayed ones, as long as only foreign depots have
+// acknowledged those states since. Such a depot acknowledges what it only forwards, so its word counts once the hubs confirm it.
+func (l Ledger) resolveNewest(handle *store.Handle) Record {
+	newest := l.GetNewest()
+	var confirmations []protocol.Replicas
+	for later := newest; later.IsForeign; {
+		confirmations = append(confirmations, later.Confirmed)
+		l = slices.DeleteFunc(slices.Clone(l), func(r Record) bool { return r.Epoch == later.Epoch })
+		earlier := l.GetNewest()
+		refused := slices.DeleteFunc(slices.Concat(earlier.Unmerged, earlier.Relayed.Listed), func(deferral replicate.Deferral) bool {
+			if deferral.IsPending() || slices.ContainsFunc(confirmations, func(r protocol.Replicas) bool { return r.Covers(deferral.ID, earlier.Through) }) {
+				return true
+			}
+			entry, err := findLatestEntry(handle, deferral.ID) // After an error, the refusal stays.
+			return err == nil && entry.Sequence > earlier.Through
+		})
+		newest.Relayed.Listed = slices.Concat(newest.Relayed.Listed, refused)
+		if !slices.ContainsFunc(confirmations, func(r protocol.Replicas) bool { return r.Sequence >= earlier.Through }) {
+			newest.Relayed.UnlistedCount = max(newest.Relayed.UnlistedCount, earlier.UnlistedRefusalCount+earlier.Relayed.UnlistedCount-newest.UnlistedRefusalCount)
+		}
+		later = earlier
+	}
+	return newest
+}
+
 // ListRefusals returns the refusals of the newest record, direct and relayed, without those of
 // documents that handle does not hold. Some may concern an earlier state.
 func (l Ledger) ListRefusals(handle *store.Handle) (Refusals, error) {
-	newest := l.GetNewest()
+	return listRefusals(l.resolveNewest(handle), handle)
+}
+
+func listRefusals(newest Record, handle *store.Handle) (Refusals, error) {
 	refusals := newest.Relayed
 	refusals.Listed, refusals.UnlistedCount = nil, refusals.UnlistedCount+newest.UnlistedRefusalCount
 	entries := slices.DeleteFunc(slices.Concat(newest.Unmerged, newest.Relayed.Listed), replicate.Deferral.IsPending)
@@ -43,8 +71,8 @@ func (l Ledger) ListRefusals(handle *store.Handle) (Refusals, error) {
 // MeasureBacklog scans the feed of channels, or the whole feed if channels is nil, from the newest
 // acknowledgement on.
 func (l Ledger) MeasureBacklog(handle *store.Handle, channels []string) (Backlog, error) {
-	refusals, err := l.ListRefusals(handle)
-	newest, isCounted := l.GetNewest(), map[string]bool{}
+	newest, isCounted := l.resolveNewest(handle), map[string]bool{}
+	refusals, err := listRefusals(newest, handle)
 	for _, entry := range refusals.Listed {
 		isCounted[entry.ID] = true
 	}

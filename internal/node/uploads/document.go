@@ -33,7 +33,7 @@ func (l Ledger) GetDocumentStatus(handle *store.Handle, id string) (DocumentStat
 	if err != nil {
 		return DocumentStatus{}, err
 	}
-	newest := l.GetNewest()
+	newest := l.resolveNewest(handle)
 	status := DocumentStatus{State: StateUploaded}
 	isAcknowledged := entry.Sequence <= newest.Through && newest.UnmergedCount == len(newest.Unmerged) && newest.Relayed.countUnlisted() == 0
 	if !isAcknowledged && !l.IsFromServer(entry) {

@@ -27,6 +27,8 @@ type Record struct {
 	// Through then excludes the downloads of the other channels, which the tablet has not offered.
 	IsForeign      bool     `json:"foreign,omitzero"`
 	ServedChannels []string `json:"served_channels,omitempty"`
+	// Confirmed, with IsForeign, is the most that the server has shown the hubs to hold.
+	Confirmed protocol.Replicas `json:"confirmed,omitzero"`
 	// IsUnverified tells that the server has restarted since its acknowledgement, perhaps on another disk.
 	IsUnverified bool   `json:"unverified,omitzero"`
 	Through      uint64 `json:"through"`
@@ -138,6 +140,14 @@ func (l Ledger) SetHub(epoch uint64, isHub bool) Ledger {
 // SetForeign sets the IsForeign and ServedChannels of the server of epoch.
 func (l Ledger) SetForeign(epoch uint64, isForeign bool, servedChannels []string) Ledger {
 	return l.updateRecord(epoch, func(r *Record) { r.IsForeign, r.ServedChannels = isForeign, servedChannels })
+}
+
+// AddReplicas takes what an acknowledgement of the server of epoch proves.
+func (l Ledger) AddReplicas(epoch uint64, replicas protocol.Replicas) Ledger {
+	if index := l.findRecord(epoch); index < 0 || !l[index].IsForeign || replicas.Sequence < l[index].Confirmed.Sequence {
+		return l
+	}
+	return l.updateRecord(epoch, func(r *Record) { r.Confirmed = replicas })
 }
 
 // AddCheckpoint takes the position from which a server subscribes.
