@@ -15,6 +15,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/portmere/coppice/internal/notify"
 	"github.com/portmere/coppice/internal/remote"
@@ -29,6 +30,8 @@ const (
 	maxRetentionPageBytes    = 16 << 20
 	retentionPageTimeout     = time.Minute
 	maxRetentionPageFailures = 10
+	// parallelRetentionCount overlaps the round trip and the fsyncs that each retained file costs.
+	parallelRetentionCount = 16
 	// unreadableTimeout is how long a recovery waits for a retained file that its source cannot read.
 	unreadableTimeout = 30 * time.Second
 )
@@ -166,15 +169,32 @@ func (m *attachmentManager) copyRetentions(ctx context.Context, serverURL string
 			return cmp.Or(err, firstError)
 		}
 		failureCount = 0
-		for _, retention := range page {
-			if err := m.link.database.CopyRetention(ctx, retention); ctx.Err() != nil {
-				return context.Cause(ctx)
-			} else if firstError == nil || err != nil && isFinalCopyError(firstError) && (!isFinalCopyError(err) || errors.Is(err, errUnreadableOnServer)) {
+		failures := m.copyRetentionPage(ctx, page)
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		for _, err := range failures {
+			if firstError == nil || err != nil && isFinalCopyError(firstError) && (!isFinalCopyError(err) || errors.Is(err, errUnreadableOnServer)) {
 				firstError = err
 			}
 		}
 		afterKey = page[len(page)-1].Key
 	}
+}
+
+// copyRetentionPage returns the result of each retention of page. It skips those that follow the end of ctx.
+func (m *attachmentManager) copyRetentionPage(ctx context.Context, page []store.Retention) []error {
+	failures := make([]error, len(page))
+	var group errgroup.Group
+	group.SetLimit(parallelRetentionCount)
+	for index := 0; index < len(page) && ctx.Err() == nil; index++ {
+		group.Go(func() error {
+			failures[index] = m.link.database.CopyRetention(ctx, page[index])
+			return nil
+		})
+	}
+	_ = group.Wait() // The results are in failures.
+	return failures
 }
 
 // requestRetentions also returns the entries that have preceded an error.

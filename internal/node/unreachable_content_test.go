@@ -3,9 +3,11 @@ package node_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -77,5 +79,28 @@ func TestRetentionsAreCopiedOverShortConnections(t *testing.T) {
 		hub1.replaceDisk()
 		require.NoError(t, hub1.CheckReady(""))
 		hub1.requireDownloaded(true, photo)
+	})
+}
+
+func TestReplacedHubCopiesRetainedAttachmentsConcurrently(t *testing.T) {
+	runWithTwoHubs(t, func(t *testing.T, f *fleet, hub1, _ *member) {
+		const photoCount, requestDelay = 160, 100 * time.Millisecond
+		f.addContinuousTablet("tablet", true, "hub-2").stop()
+		photos := make([]revtree.Attachment, photoCount)
+		for index := range photos {
+			photos[index] = hub1.storeAttachment(fmt.Append(nil, "photo ", index))
+			hub1.edit(fmt.Sprint(index), "crew", photos[index])
+		}
+		waitUntilQuiescent()
+		for index := range photos {
+			hub1.edit(fmt.Sprint(index), "crew")
+		}
+		waitUntilQuiescent()
+		f.setOnAttachmentRequest(func() { time.Sleep(requestDelay) })
+		hub1.restartFrom(vfs.NewCrashableMem(), hub1.Links()...)
+		defer waitUntilQuiescent() // The delayed requests end.
+		time.Sleep(photoCount * requestDelay * 3 / 4)
+		require.NoError(t, hub1.CheckReady(""))
+		hub1.requireDownloaded(true, photos...)
 	})
 }
