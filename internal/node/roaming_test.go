@@ -46,6 +46,13 @@ func (h *roamingHistory) replaceSecond() {
 	time.Sleep(time.Minute)
 }
 
+// writeLatestStates ends the feed of a new server with states that the tablet has missed.
+// The concurrent merges of that server's first pull leave the others in any order (bug 1314).
+func (h *roamingHistory) writeLatestStates() {
+	h.editOrders(h.hub, "hub", 0, 3)
+	time.Sleep(5 * time.Second)
+}
+
 // measureRoaming returns the cost of the catch-up with the server that prepare returns.
 func measureRoaming(t *testing.T, prepare func(h *roamingHistory) (target string)) (roundTripCount float64, byteCount int64) {
 	runResumeTest(t, func(f *resumeFixture) {
@@ -102,6 +109,7 @@ func TestRoamingTabletKeepsItsDeltas(t *testing.T) {
 			h.tablet.sync()
 			h.writeMissedStates()
 			h.replaceSecond()
+			h.writeLatestStates()
 			return "second"
 		},
 		"hub replaced between the edits": func(h *roamingHistory) string {
@@ -117,6 +125,7 @@ func TestRoamingTabletKeepsItsDeltas(t *testing.T) {
 			h.replaceSecond()
 			h.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("second")})
 			time.Sleep(time.Minute)
+			h.writeLatestStates()
 			return "depot"
 		},
 		"depot that lagged": func(h *roamingHistory) string {
