@@ -12,8 +12,8 @@ limits.md lacked the refusals of groups, forwarders and counts, and the bound on
 
 **Open, from reading only.**
 
-- `import` splits a document with over 10,000 leaves or 64 MiB between requests. That can bring back the fault of a sync during an import.
-- limits.md does not state the 1,024 assignments and 64 creations of one document, past which a push is refused.
+- `import` splits a document with over 10,000 leaves or 64 MiB between requests, as cli.md states. That can bring back the fault of a sync during an import.
+  Without a sync, a tester model imported two documents of 10,500 leaves, one resolved and one moved by a losing leaf. Their trees and channels equalled the source's.
 - Three timeouts cover a request that is repeated whole: a page of device reports (10 s), a report with up to 4,096 exclusions (11 s), and the handover of a shard (5 s).
   On a link that is too slow for them, the device list, evictions or the move wait. No answer changes.
 
@@ -28,6 +28,7 @@ Each used real processes, once.
 3. A tablet with history on uploaded 34,000 edits of 17,000 documents, dropped them, got them back and edited them again. Each had exactly the expected leaf, and three sampled histories were whole on both hubs.
 4. The restore of bug 1280.
 5. A hub caught up on 72,000 orders with an attachment each, in 185 s. Whether its queue reached the cap was not observed.
+6. A tester model moved one order 1,100 times on each of a hub, a depot and a tablet, all cut off. The depot refused the 1,024th move and the tablet the 1,025th. All nodes then converged.
 
 ## The table
 

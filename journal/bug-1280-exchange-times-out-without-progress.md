@@ -19,3 +19,5 @@ exchange after 30 s. Offers change nothing on the hub, so an attempt that ended 
 **Left.** Two failures in a row still restart the offers. A depot runs two exchanges with a recovering hub at once, which can double the bytes.
 
 **Test.** `TestExchangeOutlastsItsRequestTimeoutAndItsConnections`.
+
+**A tester model** restored the hub a second time in the middle of an exchange, with one depot and with two. The repeated request continued that exchange with the new process. No revoked token was accepted. From reading: the continued exchange counts as that depot's report, but each depot runs a whole one again before its upload.

@@ -12,3 +12,5 @@ side by side on a loaded machine. Other sessions are unchanged. A hub has thousa
 **Left.** Each such document is still merged by itself, and the window is 8 photos for each round trip and size class. Between distant hubs that is the limit: 100 a second at 80 ms, by calculation.
 
 **Test.** `TestHubOverlapsTheFsyncsOfItsPeersAttachments`.
+
+**A tester model** killed, disconnected, paused and filled the receiving hub during a catch-up of 900 orders with photos, some of them shared or replaced meanwhile. It ended with every photo, and `check` found nothing.

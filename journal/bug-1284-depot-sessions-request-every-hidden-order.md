@@ -11,3 +11,5 @@
 **Left.** The queue is in memory and belongs to one upstream epoch, so the first session after a restart of either node requests all.
 
 **Test.** `TestCatchUpAtADepotDoesNotRequestEveryHiddenDocument`.
+
+**A tester model** moved 60 orders away from a tablet behind a depot while a hub was down, two of them edited on the tablet. All returned after the other hub had lost the moves, and both edits reached a hub. The test's earlier case has the same assertions as before.

@@ -21,3 +21,5 @@ Three alternating runs on 8 idle cores, with one writer, which makes 710 to 900 
 **Left.** The work is still proportional to the feeds that may read a change, and many credentials with a few feeds each are not bounded together. An index of selectors was not built.
 
 **Test.** `TestWokenFeedWaitsForASlotOfItsCredential`.
+
+**A tester model** ran 30 long polls and continuous feeds beside 500 unread feeds of their credential, 70 of which disconnected. None of 700 changes was missed, and the largest delay was 0.1 s.

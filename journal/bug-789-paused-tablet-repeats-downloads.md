@@ -15,3 +15,5 @@ A session now omits only those that it has deferred itself, unless its own node 
 **Left.** Each new session still requests them once. The checkpoint has no digest for them, so only the reply shows that a session with another server has delivered one.
 
 **Tests.** `TestPausedTabletDownloadsEachWaitingDocumentOnce`, `TestPausedTabletUploadsEachWaitingDocumentOnce` and `TestDocumentsArriveOnShortConnectionsAfterAPause`.
+
+**A tester model** reassigned and deleted waiting orders, removed their photos, and resumed on connections of 40 KB, with tablets of main, 7d896ef and 5c3bcd0d. Each caught up within 2 s. A paused sharded hub caught up too.

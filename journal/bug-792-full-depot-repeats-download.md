@@ -13,3 +13,5 @@ such a checkpoint, so the range digests apply. The script's hub sends 140,005 do
 Withholding the acknowledgement until there is space was rejected: the removals and deletions that free space would wait behind it.
 
 **Tests.** `TestFullDepotPastTheDeferralLimitWaitsForSpace`, `TestFullHubPastTheDeferralLimitGetsEveryEditLater` and `TestUnlistedDeferralsOfAClientArriveAfterARestart`, with a limit of 20.
+
+**A tester model** freed space on a depot with 140,100 waiting orders, once across a kill, after further edits, deletions and moves. It equalled the hub when it first reported `caught_up`. Beside a full peer with 140,001, `w=2` gave 202, and neither hub reported `caught_up` early.
