@@ -88,4 +88,4 @@ A node now also notes `_revs_diff`, and a read with `revs=true&latest=true`, whi
 
 ## Bug 732: paths that precede the first replicator
 
-They stay abbreviated. [Its entry](bug-732-paths-before-the-first-replicator.md) has the cost of requesting them again.
+A tablet requests them again, once. [Its entry](bug-732-paths-before-the-first-replicator.md) has the cost.

@@ -26,3 +26,4 @@ A hub that restarts more often than it replaces a photo would delete nothing at 
 **Third fix.** A hub deletes an object only once a peer has received, or a confirmed backup holds, every change before its retirement. The cut-off test passes.
 That replaces the 12 hours after an unclean start, and the host name, which made each start of a container a new uploader that never deleted its objects.
 A streamed backup does not count until its receiver confirms it, because storing it may fail. A clone that is itself backed up still deletes the objects of a stopped original.
+`TestBackedUpCloneInTheSameLocationSparesAnOriginalThatIsCutOff` shows that, and is expected to fail.

@@ -30,3 +30,4 @@ Counting a streamed backup lost by reasoning: its receiver may fail to store it.
 **Cost.** A fleet with one hub and no backups never frees those documents. Tablets of 0.4.0 keep their timer.
 
 **Left.** The hub cannot know that a volume snapshot exists, so it cannot hold objects for one. `retention_days` remains that limit.
+`TestSnapshotOlderThanTheRetentionKeepsItsPhotos` is expected to fail.

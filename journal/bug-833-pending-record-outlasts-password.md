@@ -12,3 +12,4 @@ and while the user has gained no right and no further password. One field of the
 **Left.** A push from before the change, within the grants that the user had then, is merged. The thief could have written it directly.
 
 **Tests.** `TestPushOfAReplacedPasswordGainsNoRight`. `TestPendingRevisionOutlastsAPasswordButNotAGrant` is unchanged, and shows what is left.
+`TestPendingRevisionOfAThiefEndsWithTheStolenPassword` sends the same requests as a thief, and is expected to fail.

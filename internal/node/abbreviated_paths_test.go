@@ -17,10 +17,14 @@ const abbreviatedOrderCount = 40
 
 // editAllOrders adds editCount revisions to enough orders for a page with abbreviated paths.
 func (f *resumeFixture) editAllOrders(m *member, editCount int) {
+	f.editFirstOrders(m, abbreviatedOrderCount, editCount)
+}
+
+func (f *resumeFixture) editFirstOrders(m *member, orderCount, editCount int) {
 	for edit := range editCount {
-		edits := make([]store.Edit, abbreviatedOrderCount)
+		edits := make([]store.Edit, orderCount)
 		for index := range edits {
-			edits[index] = store.Edit{ID: formatOrderID(index), Body: fmt.Appendf(nil, `{"channels":["crew"],%q:%d}`, m.name, edit)}
+			edits[index] = store.Edit{ID: formatOrderID(index), Body: fmt.Appendf(nil, `{"channels":["crew"],"index":%d,%q:%d}`, index, m.name, edit)}
 		}
 		f.writeEdits(m, edits...)
 	}
@@ -67,7 +71,6 @@ func TestTabletGetsWholePathsOnlyIfTheFleetHasStockPeers(t *testing.T) {
 
 // A stock peer that holds the first revision links it to the last only by the whole path.
 func TestFirstStockPeerGetsTheWholePathFromATabletThatHasSyncedSince(t *testing.T) {
-	knownbug.ExpectFailure(t, 732, "the tablet shows 2 ids")
 	runResumeTest(t, func(f *resumeFixture) {
 		const editCount = 6
 		f.editAllOrders(f.hub, editCount)
@@ -76,6 +79,82 @@ func TestFirstStockPeerGetsTheWholePathFromATabletThatHasSyncedSince(t *testing.
 		f.tablet.sync()
 		if path := f.tablet.readFirstPath(); len(path) != editCount {
 			f.t.Errorf("the tablet shows %d ids, expected %d", len(path), editCount)
+		}
+	})
+}
+
+func TestFirstStockPeerGetsTheWholePathFromATabletThatHasNotSyncedSince(t *testing.T) {
+	knownbug.ExpectFailure(t, 732, "the tablet shows 2 ids")
+	runResumeTest(t, func(f *resumeFixture) {
+		f.editAllOrders(f.hub, 6)
+		f.tablet.sync()
+		f.tablet.storeStockCheckpoint()
+		f.tablet.requireWholePaths(abbreviatedOrderCount)
+	})
+}
+
+// requireWholePaths checks that every leaf of the first orderCount orders shows its path down to generation 1.
+func (m *member) requireWholePaths(orderCount int) {
+	m.fleet.t.Helper()
+	for index := range orderCount {
+		require.NoError(m.fleet.t, m.getHandle().View(formatOrderID(index), func(document *store.Document) error {
+			for _, leaf := range document.State.Leaves() {
+				if path := document.BuildPath(leaf.ID); uint64(len(path)) != leaf.ID.Generation() {
+					return fmt.Errorf("the %s shows %d ids for the leaf %v of order %d", m.name, len(path), leaf.ID, index)
+				}
+			}
+			return nil
+		}))
+	}
+}
+
+func TestWholePathsReachTheOwnEditsAndConflictsOfATablet(t *testing.T) {
+	for _, hubEditCount := range []int{0, 3} {
+		runResumeTest(t, func(f *resumeFixture) {
+			f.editAllOrders(f.hub, 6)
+			f.tablet.sync()
+			f.editAllOrders(f.tablet, 2)
+			f.editAllOrders(f.hub, hubEditCount)
+			f.hub.storeStockCheckpoint()
+			f.tablet.sync()
+			f.requireConverged()
+			f.tablet.requireWholePaths(abbreviatedOrderCount)
+		})
+	}
+}
+
+func TestWholePathsComeFromAServerThatHoldsThemAndStayWhole(t *testing.T) {
+	runResumeTest(t, func(f *resumeFixture) {
+		f.editAllOrders(f.hub, 6)
+		f.tablet.sync()
+		second := f.add("second", node.RoleDepot, node.Link{Upstreams: buildURLs("hub"), Channels: []string{"other"}, Manual: true})
+		second.sync()
+		second.storeStockCheckpoint()
+		f.unreachable = "hub"
+		_, _ = f.syncFor(time.Minute, nil) // It fails, because the depot lacks the channel.
+		f.unreachable = ""
+		f.tablet.sync()
+		f.tablet.requireWholePaths(abbreviatedOrderCount)
+
+		// The hub has not heard of the stock peer.
+		f.editAllOrders(f.hub, 4)
+		f.tablet.sync()
+		f.tablet.requireWholePaths(abbreviatedOrderCount)
+	})
+}
+
+func TestWholePathsArriveOverABreakingLink(t *testing.T) {
+	const orderCount = 600
+	runResumeTest(t, func(f *resumeFixture) {
+		f.editFirstOrders(f.hub, orderCount, 10)
+		f.tablet.sync()
+		f.hub.storeStockCheckpoint()
+		link := f.useSlowLink(32 << 10)
+		_, err := f.syncFor(10*time.Minute, nil)
+		require.NoError(f.t, err)
+		f.tablet.requireWholePaths(orderCount)
+		if count := link.connectionCount.Load(); count < 3 {
+			f.t.Errorf("the sync used %d connections, expected at least 3", count)
 		}
 	})
 }
@@ -160,5 +239,8 @@ func TestFirstSyncAbbreviatesTheTombstonesOfAWideDocument(t *testing.T) {
 			}
 			return nil
 		}))
+		f.hub.storeStockCheckpoint()
+		f.tablet.sync()
+		f.tablet.requireWholePaths(1)
 	})
 }

@@ -124,6 +124,7 @@ func (n *Node) startSession(ctx context.Context, cancel context.CancelCauseFunc,
 	options.MayLackDocuments = unrecoveredSources != nil || options.MayLackAnyDocument || n.GetVerdict(name).AwaitsWitness
 	options.OnHello, options.OnAcknowledgement, options.OnProgress = s.handleHello, s.handleAcknowledgement, s.handleProgress
 	options.OnSubscribe, options.StartNotices, options.OnUnconfirmedRemovals = s.handleSubscribe, s.startNotices, s.handleUnconfirmedRemovals
+	options.HasSeenOtherDisk = s.hasSeenOtherDisk
 	options.IssueSequenceProof = n.newProofIssuer(handle)
 	n.addReplicas(&options)
 	options.AreAttachmentsPaused = func() bool { return s.isFromPeer.Load() && n.areAttachmentsPaused.Load() }
@@ -205,6 +206,11 @@ func (s *incomingSession) handleHello(peer *protocol.Hello) error {
 	}
 	s.witness = s.startWitnessSession()
 	return nil
+}
+
+// hasSeenOtherDisk lets a tablet on an empty disk tell whether it is new, or may have uploaded edits to any of its upstreams.
+func (s *incomingSession) hasSeenOtherDisk() bool {
+	return s.peer.Role == string(RoleTablet) && s.peer.ReplicaID != 0 && s.device.RecordReplicaID(s.peer.ReplicaID) != s.peer.ReplicaID
 }
 
 // supersedeOlderSession ends the other session of the same link. If that is the newer one, the

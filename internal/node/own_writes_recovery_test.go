@@ -133,3 +133,32 @@ func TestEmptyTabletAsksEveryUpstreamForItsWrites(t *testing.T) {
 		tablet.requireGenerations("late", 1)
 	})
 }
+
+func TestEmptyTabletThatAServerKnowsAsksEveryUpstreamForItsWrites(t *testing.T) {
+	for _, mode := range []string{"continuous", "continuous with a sync", "manual"} {
+		t.Run(mode, func(t *testing.T) {
+			runFleetTest(t, func(t *testing.T, f *fleet) {
+				// The hubs exchange nothing, as in a partition.
+				first := f.addUnlinkedHub("first")
+				f.addUnlinkedHub("second")
+				tablet := f.addTablet("tablet", "crew", "first", "second")
+				tablet.sync()
+				f.unreachable = "first"
+				tablet.edit("late", "crew")
+				tablet.sync()
+				first.stop()
+				first.start()
+				f.unreachable = ""
+
+				tablet.restartFrom(vfs.NewCrashableMem(), node.Link{Database: databaseName, Upstreams: buildURLs("first", "second", "absent"), Channels: []string{"crew"}, Manual: mode == "manual"})
+				if mode != "continuous" {
+					tablet.sync()
+				}
+				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+				defer cancel()
+				require.NoError(t, tablet.WaitUntilReady(ctx, databaseName))
+				tablet.requireGenerations("late", 1)
+			})
+		})
+	}
+}

@@ -187,7 +187,7 @@ func (l *link) collectEvidence(peer *protocol.Hello) readiness.Evidence {
 	info := l.database.Info()
 	return readiness.Evidence{
 		IsRolledBack: peer.RolledBack, LacksLinkKey: l.settings.Database == authDatabase && auth.LacksSigningKey(l.database, l.getToken()),
-		DocumentCount: peer.DocumentCount, LocalDocumentCount: info.DocumentCount + info.DeletedCount,
+		HasSeenOtherDisk: peer.HasSeenOtherDisk, DocumentCount: peer.DocumentCount, LocalDocumentCount: info.DocumentCount + info.DeletedCount,
 	}
 }
 

@@ -134,8 +134,21 @@ func (l *link) scheduleUnrecoveredPull(source int) <-chan time.Time {
 	return nil
 }
 
+// hasNeverSynced tells that a fleet's depot may be on a replaced disk, and has not asked its upstreams for the database called name.
+// A continuous link has asked once the credentials have arrived, so the database is then new, and must work offline.
+func (n *Node) hasNeverSynced(name string) bool {
+	g := n.gates.getGates()[name]
+	return g != nil && name != authDatabase && g.getDatabaseVerdict().AwaitsFirstSync && (g.link.isManual() || n.GetVerdict(authDatabase).LacksCredentialRecords)
+}
+
 // buildUnrecoveredPolicy returns a policy without a Cause if the database awaits no document.
 func (n *Node) buildUnrecoveredPolicy(database *store.Database) store.StaleReadPolicy {
+	if n.hasNeverSynced(database.Name()) {
+		return store.StaleReadPolicy{
+			Cause:          fmt.Errorf("%w: database %q was empty, and has not synced with an upstream since", ErrNotReady, database.Name()),
+			RefusesAbsence: true, RefusesListings: true, AllowsCreation: true,
+		}
+	}
 	sources, hasLostState := database.UnrecoveredSources()
 	if database.AreUpstreamListingsIncomplete() {
 		return store.StaleReadPolicy{

@@ -132,7 +132,12 @@ func (m *Hello) transcode(c *codec) {
 		c.transcodeVarint(&epoch.FirstSequence)
 	})
 	c.transcodeVarint(&m.DocumentCount)
-	manifestBits := c.transcodeBits(uint64(m.RecentStateHash)<<1, &m.RequestsManifest) // Releases before 0.6.0 ignore this field.
+	const otherDiskBit = 1 << 33
+	manifestBits := uint64(m.RecentStateHash) << 1
+	if m.HasSeenOtherDisk {
+		manifestBits |= otherDiskBit
+	}
+	manifestBits = c.transcodeBits(manifestBits, &m.RequestsManifest) // Releases before 0.6.0 ignore this field.
 	hasCoverage := m.Coverage != nil
 	bits := uint64(m.SessionNumber)<<sessionNumberShift | uint64(m.Capabilities)<<capabilityShift
 	if m.NeedsWholeIDs {
@@ -141,7 +146,7 @@ func (m *Hello) transcode(c *codec) {
 	bits = c.transcodeBits(bits, &m.Sends, &m.Receives, &m.Continuous, &m.Peer, &m.Subscribed, &m.RolledBack, &m.Resumed, &hasCoverage, &m.SendsRequested, &m.AcceptsProposal, &m.HasChannelDigest, &m.HasOnDemandNodes, &m.HasCaughtUp, &m.KeepsHistory)
 	if c.decoding {
 		m.Capabilities, m.SessionNumber = Capabilities(bits%needsWholeIDsBit>>capabilityShift), uint32(bits>>sessionNumberShift)
-		m.NeedsWholeIDs, m.RecentStateHash = bits&needsWholeIDsBit != 0, uint32(manifestBits>>1)
+		m.NeedsWholeIDs, m.RecentStateHash, m.HasSeenOtherDisk = bits&needsWholeIDsBit != 0, uint32(manifestBits>>1), manifestBits&otherDiskBit != 0
 	}
 	c.transcodeChannels(&m.RequestedChannels)
 	c.transcodeChannels(&m.SentChannels)

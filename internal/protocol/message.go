@@ -68,6 +68,8 @@ type Hello struct {
 	KeepsHistory bool
 	// NeedsWholeIDs tells that the sender, or a server that it has heard of, has stock peers. No path is then abbreviated.
 	NeedsWholeIDs bool
+	// HasSeenOtherDisk, from a server, tells that it first saw the tablet's credential with another ReplicaID.
+	HasSeenOtherDisk bool
 
 	// RequestedChannels is what the client pulls.
 	RequestedChannels []string

@@ -187,6 +187,7 @@ func (s *session) answerHello(ctx context.Context, proposal *protocol.Proposal) 
 	if local.RolledBack, err = s.detectRollback(); err != nil {
 		return err
 	}
+	local.HasSeenOtherDisk = s.options.HasSeenOtherDisk != nil && s.options.HasSeenOtherDisk()
 	local.Hint = s.translateProposal(proposal)
 	if err := s.adviseManifest(proposal); err != nil {
 		return err

@@ -38,6 +38,8 @@ type Options struct {
 
 	// OnHello runs before anything is merged. An error refuses the session; see RefusalError.
 	OnHello func(peer *protocol.Hello) error
+	// HasSeenOtherDisk, if set, follows OnHello on a server, and returns that field of its Hello.
+	HasSeenOtherDisk func() bool
 	// OnEnd follows each session of a Client, also one that has had no Hello.
 	OnEnd func()
 	// OnAcknowledgement reports what is durable on the peer.

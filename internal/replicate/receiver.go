@@ -142,9 +142,8 @@ func (r *receiver) subscribe(ctx context.Context) error {
 		return err
 	}
 	r.startSender()
-	r.requests.listsShortPaths = r.options.Linked && r.local.Role == tabletRole
 	r.downloads.unrestoredIDs, err = r.retries.resumeRound()
-	if err := cmp.Or(err, r.history.sendCheckpoint(), r.downloads.restoreDownloads(ctx)); err != nil {
+	if err := cmp.Or(err, r.requests.startShortPaths(), r.history.sendCheckpoint(), r.downloads.restoreDownloads(ctx)); err != nil {
 		return err
 	}
 	return r.advance(ctx)

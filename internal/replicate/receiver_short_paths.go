@@ -9,7 +9,22 @@ import (
 	"github.com/portmere/coppice/internal/store"
 )
 
-// queueShortPaths requests the next batch of store.Database.ListShortPaths, once the previous one is merged.
+// startShortPaths precedes the first merge of a session. It leaves the pass to a server that holds the tablet's documents.
+func (q *requestQueue) startShortPaths() (err error) {
+	if !q.options.Linked || q.local.Role != tabletRole {
+		return nil
+	}
+	if q.local.NeedsWholeIDs || q.peer.NeedsWholeIDs {
+		err = q.database.ScheduleWholePaths()
+	}
+	q.listsShortPaths = q.peer.Coverage == nil && len(FindMissingChannels(q.peer.SentChannels, q.peer)) == 0
+	if errors.Is(err, store.ErrDiskFull) {
+		return nil // This session must still upload and drop; a later one schedules the pass.
+	}
+	return err
+}
+
+// queueShortPaths requests the next batch of store.Database.ListShortPaths, once the feed and the previous batch are merged.
 func (q *requestQueue) queueShortPaths(ctx context.Context) error {
 	if !q.listsShortPaths {
 		return nil
@@ -18,7 +33,7 @@ func (q *requestQueue) queueShortPaths(ctx context.Context) error {
 	if q.shortPathPosition != "" {
 		err, q.shortPathPosition = q.database.SetShortPathPosition(q.shortPathPosition), ""
 	}
-	if err == nil && q.retryCount < requestWindow && !slices.ContainsFunc(q.pending, func(p *pendingRequest) bool { return p.extendsPaths }) {
+	if err == nil && q.checkpoint.feedComplete && q.retryCount < requestWindow && !slices.ContainsFunc(q.pending, func(p *pendingRequest) bool { return p.extendsPaths }) {
 		err = q.requestShortPaths(ctx)
 	}
 	if errors.Is(err, store.ErrDiskFull) {

@@ -49,6 +49,52 @@ func (a ancestorList) takeWhole() ancestorList {
 	return a
 }
 
+func (a ancestorList) hasAbbreviation() bool { return a.takeWhole().count < a.count }
+
+// expandAbbreviations returns the ancestors of p with the whole id for each abbreviated one that source has whole.
+func (p path) expandAbbreviations(source path) (_ ancestorList, isChanged bool) {
+	source.ancestors = source.ancestors.takeWhole()
+	older, data := source.ancestors, make([]byte, 0, len(p.ancestors.data))
+	if source.tip.generation > p.tip.generation {
+		older = older.skipNewest(int(min(source.tip.generation-p.tip.generation, uint64(older.count))))
+	}
+	for generation, encodedHash := range p.iterateAncestors() {
+		var whole []byte
+		if generation == source.tip.generation {
+			whole = source.tip.appendEncodedHash(nil)
+		} else if generation < source.tip.generation && older.count > 0 {
+			whole, older = older.takeNewest(1).data, older.skipNewest(1)
+		}
+		if whole != nil && isAbbreviation(encodedHash) && isSameHash(generation, encodedHash, whole) {
+			encodedHash, isChanged = whole, true
+		}
+		data = append(data, encodedHash...)
+	}
+	return ancestorList{data, p.ancestors.count}, isChanged
+}
+
+// expandLocalPaths gives the leaves that stay the whole ids of the incoming paths. In a wide state, a path serves only its own leaf.
+func (m *merger) expandLocalPaths() {
+	for index := range m.incoming {
+		source, locals := m.incoming[index].getPath(), m.state.branches
+		if source.ancestors.count < 2 || source.ancestors.hasAbbreviation() {
+			continue
+		}
+		if len(locals) > maxNarrowLeaves {
+			locals = []*branch{m.state.findBranch(source.tip)}
+		}
+		for _, local := range locals {
+			if local == nil || local.isRemoved() || !local.ancestors.hasAbbreviation() {
+				continue
+			}
+			if ancestors, isChanged := local.getPath().expandAbbreviations(source); isChanged {
+				m.state.setAncestors(local, ancestors)
+				m.result.PathsExtended = true
+			}
+		}
+	}
+}
+
 // abbreviate returns the ancestors of p with all but the parent abbreviated.
 func (p path) abbreviate() ancestorList {
 	data := make([]byte, 0, len(p.ancestors.data))

@@ -67,10 +67,10 @@ func AppendVersionVectorHaveSet(dst []byte, versionVector VersionVector) []byte 
 	return binary.AppendUvarint(AppendVersionVector(append(dst, haveSetLeaves), versionVector), 0)
 }
 
-// HasShortPath reports whether a leaf has fewer ancestors than its generation and revsLimit allow.
+// HasShortPath reports whether a leaf has fewer ancestors than its generation and revsLimit allow, or an abbreviated one.
 func (s *State) HasShortPath(revsLimit int) bool {
 	maxAncestors := (&Options{RevsLimit: revsLimit}).getMaxAncestors()
-	return slices.ContainsFunc(s.branches, func(b *branch) bool { return b.getPath().canGrow(maxAncestors) })
+	return slices.ContainsFunc(s.branches, func(b *branch) bool { return b.getPath().canGrow(maxAncestors) || b.ancestors.hasAbbreviation() })
 }
 
 // IsSketch reports whether encodedHaveSet is a sketch, which shows neither leaves nor a version vector.

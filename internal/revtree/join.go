@@ -34,6 +34,9 @@ func (m *merger) joinPaths() {
 		}
 	}
 	m.joinReplacedPaths(maxAncestors)
+	if m.options.KeepsAbbreviations {
+		m.expandLocalPaths()
+	}
 	if len(s.branches) > maxNarrowLeaves {
 		m.extendWidePaths(maxAncestors)
 	} else {

@@ -40,7 +40,7 @@ func TestCloneSparesTheObjectsOfAStoppedOriginal(t *testing.T) {
 		clone := openObjectFixture(t, fs.CrashClone(vfs.CrashCloneCfg{}), server, 1)
 		require.NoError(t, original.store.Close())
 		clone.putAttachments("a", "a")
-		clone.compactAndCountObjects()
+		clone.countObjectsWithoutPeer()
 		time.Sleep(3 * objectCollectionInterval)
 		requireEqual(t, "objects", clone.compactAndCountObjects(), 1)
 		original.open()
@@ -106,6 +106,41 @@ func TestCloneInTheSameLocationSparesAnOriginalThatIsCutOff(t *testing.T) {
 		time.Sleep(365 * 24 * time.Hour)
 		requireEqual(t, "objects", clone.countObjectsWithoutPeer(), 1)
 		requireEqual(t, "GetUncoveredCount", clone.store.bucket.GetUncoveredCount(), 1)
+	})
+}
+
+func TestBackedUpCloneInTheSameLocationSparesAnOriginalThatIsCutOff(t *testing.T) {
+	knownbug.ExpectFailure(t, 19, "the original cannot read its photo")
+	bubbletest.Run(t, func(t *testing.T) {
+		server, fs := new(objecttest.Server), vfs.NewCrashableMem()
+		original := openObjectFixture(t, fs, server, 1)
+		photo := original.putAttachments("a", "a", "content")[0]
+		clone := openObjectFixture(t, fs.CrashClone(vfs.CrashCloneCfg{}), server, 1)
+		clone.putAttachments("a", "a")
+		clone.compactAndCountObjects()
+		time.Sleep(365 * 24 * time.Hour)
+		require.NoError(t, clone.store.ConfirmBackup(clone.store.BeginBackup()))
+		clone.countObjectsWithoutPeer()
+		if _, err := original.readContent("a", photo); err != nil {
+			t.Errorf("the original cannot read its photo: %v", err)
+		}
+	})
+}
+
+func TestSnapshotOlderThanTheRetentionKeepsItsPhotos(t *testing.T) {
+	knownbug.ExpectFailure(t, 24, "the snapshot cannot read its photo")
+	bubbletest.Run(t, func(t *testing.T) {
+		server, fs := new(objecttest.Server), vfs.NewCrashableMem()
+		hub := openObjectFixture(t, fs, server, 1)
+		photo := hub.putAttachments("a", "a", "content")[0]
+		snapshot := fs.CrashClone(vfs.CrashCloneCfg{})
+		hub.putAttachments("a", "a")
+		hub.compactAndCountObjects()
+		time.Sleep(365 * 24 * time.Hour)
+		hub.compactAndCountObjects()
+		if _, err := openObjectFixture(t, snapshot, server, 1).readContent("a", photo); err != nil {
+			t.Errorf("the snapshot cannot read its photo: %v", err)
+		}
 	})
 }
 

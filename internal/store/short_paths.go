@@ -11,8 +11,28 @@ import (
 // A tablet of release 0.3.0 has stored leaves without their paths. Paths are outside the digest, so no offer
 // brings them. A migration therefore schedules one pass that requests them. See journal/bug-126-gaps-in-paths-after-upgrade.md.
 
-// shortPathKey is the migration.positionKey of that pass.
-const shortPathKey = "short-paths"
+const (
+	// shortPathKey is the migration.positionKey of that pass.
+	shortPathKey = "short-paths"
+	// wholePathsKey is stored by ScheduleWholePaths.
+	wholePathsKey = "whole-paths"
+)
+
+// ScheduleWholePaths starts that pass for abbreviated ancestors, once in the life of a tablet's database.
+// NeedsWholeIDs holds from then on, so that no server abbreviates a path again.
+func (d *Database) ScheduleWholePaths() error {
+	if value, err := d.GetMetadata(wholePathsKey); err != nil || value != nil {
+		return err
+	}
+	if err := d.NotePeerNeedsWholeIDs(); err != nil {
+		return err
+	}
+	entries := []MetadataEntry{EncodeMetadata(wholePathsKey, true)}
+	if d.AppliedSequence() > 0 {
+		entries = append(entries, buildPositionEntry(shortPathKey, ""))
+	}
+	return d.PutMetadata(entries...)
+}
 
 // SetShortPathPosition records, behind every earlier Merge, that the documents up to afterID have been requested.
 func (d *Database) SetShortPathPosition(afterID string) error {

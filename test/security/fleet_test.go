@@ -234,6 +234,39 @@ func TestEmptyServerThatReachesNoServerDoesNotRejectValidCredentials(t *testing.
 	}
 }
 
+// Programs wait for /_up before they request the first sync of a manual link.
+func TestEmptyDepotDeniesNoDocumentBeforeItsFirstSync(t *testing.T) {
+	t.Parallel()
+	f := startSecuredFleet(t)
+	f.putDocument(f.hub1, "order", "", "", "crew-1")
+	clustertest.WaitUntil(t, func() error { return f.hub2.Client().DoJSON(t.Context(), http.MethodGet, "/orders/order", nil, nil) })
+	requireStatuses := func(expectedStatus int, paths ...string) {
+		t.Helper()
+		for _, path := range paths {
+			if err := f.depot.Client().DoJSON(t.Context(), http.MethodGet, path, nil, nil); remote.GetStatusCode(err) != expectedStatus {
+				t.Errorf("the depot answered %v to its admin's GET %s, expected status %d", err, path, expectedStatus)
+			}
+		}
+	}
+	paths := []string{"/orders/order", "/orders/_all_docs", "/orders/_changes"}
+	require.NoError(t, errors.Join(f.depot.Kill(), os.RemoveAll(f.depot.Config.Data)))
+	f.depot.Config.Links[0].Manual = true
+	for range 2 {
+		require.NoError(t, errors.Join(f.depot.Kill(), f.depot.Start(t.Context())))
+		requireStatuses(http.StatusServiceUnavailable, paths...)
+	}
+	f.runOn(f.depot, "", "sync", databaseName)
+	requireStatuses(0, paths...)
+	requireStatuses(http.StatusNotFound, "/orders/absent")
+
+	// A continuous link that reaches no hub.
+	f.killNodes()
+	f.depot.Config.Links[0].Manual = false
+	require.NoError(t, errors.Join(os.RemoveAll(f.depot.Config.Data), f.depot.Launch()))
+	f.waitForLogin(f.depot, client.Options{User: "admin", Password: "wrong-password"}, http.StatusUnauthorized) // Its check has ended.
+	requireStatuses(http.StatusServiceUnavailable, paths...)
+}
+
 func TestHubsThatAreBothRestoredCatchUpFromEachOther(t *testing.T) {
 	t.Parallel()
 	f := startSecuredFleet(t)

@@ -9,11 +9,12 @@ import (
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/test/clustertest"
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
-// waitForReview waits until the hub has either merged the pending tombstone of id, or put it into the quarantine.
-func (f *hubFixture) waitForReview(id string, expectedStatus int) {
+// waitForVerdict waits until the hub has either merged the pending tombstone of id, or put it into the quarantine.
+func (f *hubFixture) waitForVerdict(id string) {
 	f.t.Helper()
 	clustertest.WaitUntil(f.t, func() error {
 		if f.send(f.admin, "GET", "/orders/"+id, "").status == 200 && !strings.Contains(f.send(f.admin, "GET", "/orders/_quarantine?document="+id, "").body, `"refused":true`) {
@@ -21,6 +22,11 @@ func (f *hubFixture) waitForReview(id string, expectedStatus int) {
 		}
 		return nil
 	})
+}
+
+func (f *hubFixture) waitForReview(id string, expectedStatus int) {
+	f.t.Helper()
+	f.waitForVerdict(id)
 	f.requireStatus(expectedStatus, f.admin, "GET", "/orders/"+id, "")
 }
 
@@ -55,6 +61,22 @@ func TestPendingRevisionOutlastsAPasswordButNotAGrant(t *testing.T) {
 		}
 		f.requireStatus(201, f.admin, "PUT", "/orders/"+name+"?new_edits=false", `{"_rev":"1-a","channels":["crew-1"]}`)
 		f.waitForReview(name, expectedStatus)
+	}
+}
+
+// TestPendingRevisionOutlastsAPasswordButNotAGrant requires the opposite for the same requests, which the hub cannot tell apart.
+func TestPendingRevisionOfAThiefEndsWithTheStolenPassword(t *testing.T) {
+	knownbug.ExpectFailure(t, 833, "the hub has merged the thief's deletion")
+	f := startHub(t)
+	f.node.SetAuthenticator(f.authenticator)
+	user := auth.User{Name: "victim", Grants: buildGrants([]string{"crew-1"}, "crew-1")}
+	require.NoError(t, f.authenticator.PutUser(t.Context(), user, "stolen-password"))
+	f.requireStatus(201, buildBasicHeader(user.Name, "stolen-password"), "PUT", "/orders/order?new_edits=false", `{"_deleted":true,"_revisions":{"start":2,"ids":["b","a"]}}`)
+	require.NoError(t, f.authenticator.PutUser(t.Context(), user, "second-password"))
+	f.requireStatus(201, f.admin, "PUT", "/orders/order?new_edits=false", `{"_rev":"1-a","channels":["crew-1"]}`)
+	f.waitForVerdict("order")
+	if f.send(f.admin, "GET", "/orders/order", "").status == http.StatusNotFound {
+		t.Error("the hub has merged the thief's deletion")
 	}
 }
 

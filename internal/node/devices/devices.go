@@ -58,6 +58,9 @@ type Device struct {
 	Server string `json:"server,omitzero"`
 	// CredentialName is set if it differs from Name. A Report has it as its Name instead.
 	CredentialName string `json:"credential,omitzero"`
+
+	// firstReplicaID is the protocol.Hello.ReplicaID of a tablet's first session with this node.
+	firstReplicaID uint64
 }
 
 func (d *Device) computeLagSeconds(now time.Time) int64 {
@@ -65,7 +68,7 @@ func (d *Device) computeLagSeconds(now time.Time) int64 {
 }
 
 func newReport(database *store.Database, device Device, isCaughtUp bool, reportedAt time.Time) Report {
-	device.Name, device.CredentialName, device.LagSeconds = cmp.Or(device.CredentialName, device.Name), "", 0
+	device.Name, device.CredentialName, device.LagSeconds, device.firstReplicaID = cmp.Or(device.CredentialName, device.Name), "", 0, 0
 	return Report{database.LogicalName(), device, isCaughtUp, reportedAt}
 }
 
@@ -75,6 +78,7 @@ type storedDevice struct {
 	// ConnectedEpoch is 0 unless the device was connected. IsCaughtUp then tells whether it was caught up.
 	ConnectedEpoch uint64 `json:"connected_epoch,omitzero"`
 	IsCaughtUp     bool   `json:"is_caught_up,omitzero"`
+	FirstReplicaID uint64 `json:"first_replica_id,omitzero"`
 }
 
 func formatHeartbeatKey(epoch uint64) string { return fmt.Sprintf("%s%016x", heartbeatPrefix, epoch) }
@@ -172,6 +176,7 @@ func (r *Registry) Connect(database *store.Database, name, role, version string)
 		// An unreadable record is replaced: it is informational and must not block the sync.
 		_, _ = database.DecodeMetadata(devicePrefix+key.name, &record)
 		device = record.applyHeartbeat(database)
+		device.firstReplicaID = record.FirstReplicaID
 	}
 
 	r.mutex.Lock()
@@ -256,6 +261,18 @@ func (s *Session) RecordProgress(progress replicate.Progress) {
 // SetCredentialName names the credential of a device that is recorded under another name.
 func (s *Session) SetCredentialName(name string) {
 	s.update(func(device *Device) { device.CredentialName = name })
+}
+
+// RecordReplicaID returns the first replicaID that it was given for the device.
+func (s *Session) RecordReplicaID(replicaID uint64) (firstReplicaID uint64) {
+	s.update(func(device *Device) {
+		if device.firstReplicaID == 0 {
+			device.firstReplicaID = replicaID
+			s.markDirtyLocked()
+		}
+		firstReplicaID = device.firstReplicaID
+	})
+	return firstReplicaID
 }
 
 // RecordNotice records the device's documents that this server's own upstream has not accepted.
@@ -371,7 +388,7 @@ func (r *Registry) Flush() {
 	devices := make([]storedDevice, len(flushed))
 	for i, c := range flushed {
 		c.isStoredAsCaughtUp = c.isCaughtUpLocked()
-		devices[i] = storedDevice{Device: c.getDeviceLocked(), IsCaughtUp: c.isStoredAsCaughtUp}
+		devices[i] = storedDevice{Device: c.getDeviceLocked(), IsCaughtUp: c.isStoredAsCaughtUp, FirstReplicaID: c.device.firstReplicaID}
 		if len(c.sessions) > 0 {
 			devices[i].ConnectedEpoch = c.key.database.CurrentEpoch().ID
 		}

@@ -64,9 +64,9 @@ func (m *Machine) announceCoverage() *Coverage {
 }
 
 // hasUntriedServer tells that a server of s, other than the one that has delivered, may hold lost writes of this node.
-// A tablet on an empty disk is taken for a new one, whose first catch-up must not cost a session with each upstream.
+// A tablet on an empty disk is taken for a new one, whose first catch-up must not cost a session with each upstream, unless a server knows better.
 func (m *Machine) hasUntriedServer(s *source) bool {
-	mayLackOwnWrites := m.isCopy || m.phase == phaseRecovering && (m.config.Role == RoleDepot || m.hasLostData && !m.isEmpty)
+	mayLackOwnWrites := m.isCopy || m.phase == phaseRecovering && (m.config.Role == RoleDepot || m.isReplacement || m.hasLostData && !m.isEmpty)
 	return mayLackOwnWrites && m.config.Role != RoleHub && s.serverCount > 1 && !s.hasTriedEveryServer
 }
 

@@ -17,6 +17,8 @@ type Answered struct {
 type Evidence struct {
 	// IsRolledBack tells that the other node has seen a later state of this database.
 	IsRolledBack bool
+	// HasSeenOtherDisk tells that a server knows this tablet with another disk.
+	HasSeenOtherDisk bool
 	// LacksLinkKey tells that the credentials lack the key that has signed the token of their own link.
 	LacksLinkKey                      bool
 	DocumentCount, LocalDocumentCount uint64

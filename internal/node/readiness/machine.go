@@ -104,7 +104,9 @@ type Machine struct {
 	phase                        phase
 	isEmpty, isCopy, hasCaughtUp bool
 	// hasLostData is false in a recovery that is only a first catch-up.
-	hasLostData    bool
+	hasLostData bool
+	// isReplacement tells that an empty tablet is known to have had another disk.
+	isReplacement  bool
 	hasDepotReport bool
 	blockReason    string
 	isOverridden   bool
@@ -192,7 +194,7 @@ func (m *Machine) complete() {
 		m.addAction(StoreCompletion{})
 	}
 	m.phase, m.hasCaughtUp = phaseServing, true
-	m.isEmpty, m.isCopy, m.hasLostData = false, false, false
+	m.isEmpty, m.isCopy, m.hasLostData, m.isReplacement = false, false, false, false
 }
 
 // requestPulls polls the sources that have delivered but are not known to be complete, or have an untried server. An open
@@ -277,6 +279,9 @@ func (e Evidence) apply(m *Machine) {
 		m.hasLostData = true
 		m.beginRecovery(RecordRollback{})
 		RollbackReported{}.apply(m)
+	case e.HasSeenOtherDisk && m.isEmpty && !m.hasCaughtUp && m.config.Role == RoleTablet:
+		m.isReplacement = true
+		m.beginRecovery(StoreRecovery{})
 	case m.phase != phaseAwaitingDepots && m.needsFirstCatchUp(e):
 		if m.config.HasEmptyDisk && m.phase == phaseRecovering {
 			m.markDiskOld()

@@ -44,6 +44,8 @@ type Verdict struct {
 	Documents Service
 	// RefusesAbsence tells that the database may lack any document, and not only those that it has lost.
 	RefusesAbsence bool
+	// AwaitsFirstSync tells that a depot of a fleet was empty, and has not caught up since.
+	AwaitsFirstSync bool
 	// Credentials is AdmitAll unless Config.HoldsCredentials is set.
 	Credentials Admission
 	// LacksCredentialRecords tells that a listing of users or credentials could omit some. It is false unless Config.HoldsCredentials is set.
@@ -80,6 +82,7 @@ func (m *Machine) Verdict() Verdict {
 	verdict.IsFollowing = m.blockReason == "" && m.hasSource(func(s *source) bool { return s.isFollowing && s.unapplied == "" })
 	verdict.LacksCredentialRecords = m.config.HoldsCredentials && (m.phase != phaseServing || m.awaitsFirstCredentials())
 	verdict.AwaitsOtherUpstreams = m.hasSource(func(s *source) bool { return s.isPulling && m.hasUntriedServer(s) })
+	verdict.AwaitsFirstSync = m.config.HasDepotToken && m.isEmpty && !m.hasCaughtUp
 	verdict.RefusesAbsence = m.isCopy || m.isEmpty && verdict.Documents == ServeCurrent
 	if m.config.Role == RoleHub {
 		verdict.Coverage = m.announceCoverage()
