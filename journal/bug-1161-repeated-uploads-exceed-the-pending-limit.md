@@ -21,4 +21,4 @@ whose marker covers the push, so a device cannot fill its depot's quota on the h
 | The larger quota for every forwarded record | One device at a cut-off depot could fill that depot's whole quota on the hub |
 | A depot keeps trusting its markers if the hub's epoch log shows no loss | Its checkpoint does not cover a marker from another upstream, and a real restore needs the uploads anyway |
 
-**Test.** `TestRetainedEditsAreNotRefusedAfterARestartOfTheOnlyHub`. It delays the depot's link to the hub, so 2,000 edits suffice.
+**Test.** `TestRetainedEditsAreNotRefusedAfterARestartOfTheOnlyHub`. It stops the hub, so that the depot holds all 1,020 records at once.

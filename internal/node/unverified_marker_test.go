@@ -72,18 +72,19 @@ func TestReaderSyncsReassignedOrdersAfterARestartOfTheOnlyHub(t *testing.T) {
 
 func TestRetainedEditsAreNotRefusedAfterARestartOfTheOnlyHub(t *testing.T) {
 	bubbletest.Run(t, func(t *testing.T) {
-		f := newSingleHubFixture(t, 2*store.MaxPendingRecords, "crew")
+		f := newSingleHubFixture(t, store.MaxPendingRecords+20, "crew")
 		f.createOrders()
 		f.retainEdits()
 
-		// Only the depot's new connection has the read delay, so the tablet uploads faster than the depot forwards.
-		f.readDelay.Store(int64(100 * time.Millisecond))
 		f.hub.restartFrom(f.hub.disk)
 		waitUntilQuiescent()
 		f.hub.takeConfirmedBackup()
 		waitUntilQuiescent()
-		f.readDelay.Store(0)
+		f.hub.stop() // The depot forwards no record, so it must hold all at once.
 		f.tablet.syncRepeatedly()
+		if count := f.depot.getDatabase().CountPendingRecords(); count != len(f.orderIDs) {
+			t.Errorf("the depot has %d pending records, expected %d", count, len(f.orderIDs))
+		}
 	})
 }
 

@@ -299,7 +299,9 @@ func (a *admitter) issueMoves(requests []Assignment) (reason Reason) {
 			move.Number = computeHubNumber(current.Number)
 		}
 		// A migrated move has no known source, and each server may have derived other channels for the assignment before it.
-		if request.IsMigrated && (request.Number > move.Number || current.IsMigrated) {
+		// One to the channels of a provisional creation may follow another creation of the id.
+		mayFollowOtherCreation := current.Number == 0 && !current.IsFinal && slices.Equal(move.Channels, move.Source)
+		if request.IsMigrated && (request.Number > move.Number || current.IsMigrated || mayFollowOtherCreation) {
 			move.Number, move.IsMigrated = max(request.Number, move.Number), true
 		}
 		reason = ReasonNone

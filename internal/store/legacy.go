@@ -1,6 +1,8 @@
 package store
 
 import (
+	"slices"
+
 	"github.com/portmere/coppice/internal/legacy"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/routing"
@@ -35,6 +37,9 @@ func (h *Handle) reconcilePush(c *change, push routing.Push, transfer *revtree.T
 		push.State = legacy.ReconcilePush(received, stored, access.buildRoutingAccess(), !h.database.isDownstream(), push.HasEveryEdit)
 		if h.replay.isRelease { // The sender may hold the document only by a channel that this hub has never assigned.
 			push.State.History = revtree.UnionChannels(push.State.History, received.Routing.History)
+		}
+		if h.replay.acceptsMove && !slices.Equal(push.State.Channels(), received.Routing.Channels()) { // The administrator accepts a claim that has lost.
+			push.State.Assignments, push.State.Requests = received.Routing.Assignments, received.Routing.Requests
 		}
 	}
 	return push

@@ -280,3 +280,29 @@ func TestFormerHolderOfAMigratedDocumentGetsItsChannelByARelease(t *testing.T) {
 		})
 	}
 }
+
+// The depot has its own creation of the id, in the channel to which the tablet has moved the hub's document.
+func TestMigratedMoveHoldsThroughADepotsCreationInItsTarget(t *testing.T) {
+	hub, depot, tablet := newHub(t), newDepot(t), newFixture(t)
+	tablet.put("a", "1", "crew")
+	require.NoError(t, pushAlteredState(t, tablet, hub.Handle, buildLegacyAlteration(nil)))
+	tablet.put("a", "moved", "other")
+	depot.put("a", "created again", "other")
+	require.NoError(t, pushAlteredState(t, tablet, depot.Handle, buildLegacyAlteration(map[string]uint64{"other": 2})))
+	require.NoError(t, copyDocument(t, depot.Handle, hub.db.WithAccess(Access{Name: "depot", ReadAll: true, WriteAll: true}), "a", false).Err)
+	hub.requireCurrentChannels("a", "other")
+}
+
+func TestReleaseAcceptsTheClaimedChannelsOfAnOverruledMigratedMove(t *testing.T) {
+	hub, source, holder := newHub(t), newFixture(t), newFixture(t)
+	source.put("a", "1", "crew")
+	mover := newSubscriber(t, source, "crew")
+	mover.put("a", "moved", "other")
+	require.NoError(t, pushAlteredState(t, mover, holder.Handle, buildLegacyAlteration(map[string]uint64{"other": 256})))
+	source.put("a", "moved twice", "site")
+	require.NoError(t, pushAlteredState(t, source, hub.Handle, buildLegacyAlteration(map[string]uint64{"site": 512})))
+
+	require.ErrorIs(t, pushWholeState(t, holder.Handle, hub.db.WithAccess(buildCrewAccess("other")), "a").Err, ErrForbidden)
+	require.NoError(t, hub.db.ReleasePendingRecord(hub.db.ListPendingRecords()[0].ID, true))
+	hub.requireCurrentChannels("a", "other")
+}
