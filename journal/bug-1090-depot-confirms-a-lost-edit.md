@@ -54,3 +54,15 @@ The fix also changes the interleavings, so not every difference is its effect. "
 | 2826, 4858, 4685 | A released record returns to the quarantine, or a tablet keeps a stale order | [1262](bug-1262-regained-document-lacks-a-former-channel.md) |
 | 10087 | A tablet and the hub have equal leaves and different digests | [1263](bug-1263-lagging-migrated-copy-adds-a-creation.md) |
 | 5716 | A tablet neither lists a refusal of its losing creation nor counts it as pending | [1264](bug-1264-accepted-record-hides-a-displacement.md) |
+
+Another 5,000 seeds of that search found bugs [1267](bug-1267-migrated-move-follows-another-creation.md) and [1268](bug-1268-release-accepts-other-channels.md).
+They and 5,000 seeds of the default configuration also had these failures, which occur without the fixes above too, and were not diagnosed:
+
+| Seed | Configuration | Symptom |
+|---|---|---|
+| 21947 | The search | A move of 0.4.0 that passes two depots stays in the quarantine without a cause |
+| 22171 | The search | A tablet syncs without end, and never reports that it has caught up |
+| 813001680 | Default | Two depots keep a provisional creation that the hub has made final |
+| 813000343 | Default | An on-demand tablet stays above its budget |
+| 812000084 | Default | A depot raises the alarm for a counter that covers an unacknowledged edit, after a restore of the only hub |
+| 812000369 | Default | A hub's write fails because its disk has not answered for 20 s, which the check does not expect |
