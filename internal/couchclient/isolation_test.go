@@ -134,6 +134,51 @@ func TestPullSplitsARequestThatIsTooLarge(t *testing.T) {
 	f.requireConverged()
 }
 
+// CouchDB answers every reference in a shard with the error of the one revision that it cannot read.
+func TestPullIsolatesARevisionThatFailsItsWholeShard(t *testing.T) {
+	for _, damagedID := range []string{"order-0", "order-7", "order-19"} {
+		t.Run(damagedID, func(t *testing.T) {
+			f := newFixture(t, false)
+			writeDocuments(t, f.source, "order-", 20)
+			f.setInterceptor(func(w http.ResponseWriter, r *http.Request, next http.Handler) bool {
+				return strings.HasSuffix(r.URL.Path, "/_bulk_get") && bytes.Contains(readRequestBody(r), []byte(`"`+damagedID+`"`)) &&
+					rewriteResponse(w, r, next, `{"ok":`, `{"error":{"error":"internal_fabric_error","reason":"file corruption"},"ignored":`)
+			})
+			f.requireOneFailure(19)
+			f.setInterceptor(nil)
+			f.replicate()
+			f.requireConverged()
+		})
+	}
+}
+
+func TestPushIsolatesARevisionThatAProxyRefuses(t *testing.T) {
+	for _, status := range []int{http.StatusForbidden, http.StatusNotAcceptable} {
+		t.Run(http.StatusText(status), func(t *testing.T) {
+			f := newFixture(t, true)
+			writeDocuments(t, f.source, "order-", 20)
+			refuseWrites := func(text string) {
+				f.setInterceptor(func(w http.ResponseWriter, r *http.Request, _ http.Handler) bool {
+					isRefused := strings.HasSuffix(r.URL.Path, "/_bulk_docs") && bytes.Contains(readRequestBody(r), []byte(text))
+					if isRefused {
+						w.WriteHeader(status)
+					}
+					return isRefused
+				})
+			}
+			refuseWrites(`"docs"`)
+			if statistics, err := couchclient.Replicate(t.Context(), f.buildOptions()); err == nil || statistics.WriteFailures != 0 {
+				t.Errorf("Replicate() = %+v, %v, expected an error and no failed revision while every write is refused", statistics, err)
+			}
+			refuseWrites(`"order-7"`)
+			f.requireOneFailure(19)
+			f.setInterceptor(nil)
+			f.replicate()
+			f.requireConverged()
+		})
+	}
+}
+
 // The first request of the continuous replication gets no answer, so its session ends only if it is preempted.
 func TestOneShotReplicationPreemptsAContinuousOne(t *testing.T) {
 	forEachDirection(t, func(t *testing.T, f *fixture) {

@@ -207,16 +207,28 @@ func (r *remoteDatabase) fetchRevisions(ctx context.Context, references []revisi
 // maxReferenceCount bounds one request of _bulk_get, which a server answers only once it has read every revision.
 const maxReferenceCount = 10 * pageLength
 
-// streamBulkGet calls visit for each revision with which _bulk_get answers references under query. It splits a request that is too large.
+// shardErrorKind is CouchDB's error for all references in a shard, also if only one of them is unreadable.
+const shardErrorKind = "internal_fabric_error"
+
+// A bulkGetItem is one revision in the result of _bulk_get for a reference.
+type bulkGetItem struct {
+	Data  jsontext.Value     `json:"ok"`
+	Error remote.StatusError `json:"error"`
+}
+
+// streamBulkGet calls visit for each revision with which _bulk_get answers references under query, in their order.
+// It splits a request that is too large, or in which a shard fails.
 func (r *remoteDatabase) streamBulkGet(ctx context.Context, query url.Values, references []revisionReference, visit func(reference revisionReference, data jsontext.Value, cause remote.StatusError) error) error {
-	streamHalves := func() error {
-		if err := r.streamBulkGet(ctx, query, references[:len(references)/2], visit); err != nil {
-			return err
+	streamHalves := func(remaining []revisionReference) error {
+		for half := range slices.Chunk(remaining, (len(remaining)+1)/2) {
+			if err := r.streamBulkGet(ctx, query, half, visit); err != nil {
+				return err
+			}
 		}
-		return r.streamBulkGet(ctx, query, references[len(references)/2:], visit)
+		return nil
 	}
 	if len(references) > maxReferenceCount {
-		return streamHalves()
+		return streamHalves(references)
 	}
 	input, err := json.Marshal(map[string]any{"docs": references})
 	if err != nil {
@@ -224,7 +236,7 @@ func (r *remoteDatabase) streamBulkGet(ctx context.Context, query url.Values, re
 	}
 	response, err := r.sendRequest(ctx, request{method: http.MethodPost, path: "/_bulk_get", query: query}.withJSON(input))
 	if remote.GetStatusCode(err) == http.StatusRequestEntityTooLarge && len(references) > 1 {
-		return streamHalves()
+		return streamHalves(references)
 	} else if err != nil {
 		return err
 	}
@@ -240,10 +252,7 @@ func (r *remoteDatabase) streamBulkGet(ctx context.Context, query url.Values, re
 	// The response has one result per reference, in order.
 	for index, reference := range references {
 		var entry struct {
-			Documents []struct {
-				Data  jsontext.Value     `json:"ok"`
-				Error remote.StatusError `json:"error"`
-			} `json:"docs"`
+			Documents []bulkGetItem `json:"docs"`
 		}
 		body.remaining = maxResponseBytes
 		if err := json.UnmarshalDecode(decoder, &entry); errors.Is(err, errResponseTooLarge) {
@@ -254,6 +263,10 @@ func (r *remoteDatabase) streamBulkGet(ctx context.Context, query url.Values, re
 			return r.streamBulkGet(ctx, query, references[index+1:], visit)
 		} else if err != nil {
 			return fmt.Errorf("_bulk_get of %s: read document %q: %w", r.url, reference.ID, err)
+		}
+		if len(references) > 1 && slices.ContainsFunc(entry.Documents, func(item bulkGetItem) bool { return item.Error.Kind == shardErrorKind }) {
+			_ = response.Body.Close() // The rest of the response is unread.
+			return streamHalves(references[index:])
 		}
 		if len(entry.Documents) == 0 {
 			err = visit(reference, nil, remote.StatusError{Kind: "not_found", Reason: "missing"})

@@ -74,6 +74,12 @@ func isContentRefusal(err error) bool {
 	return status == http.StatusBadRequest || status == http.StatusRequestEntityTooLarge
 }
 
+// mayConcernOneRevision reports whether err, of a write, can come from a validation function or a proxy that filters content.
+func mayConcernOneRevision(err error) bool {
+	status := remote.GetStatusCode(err)
+	return status == http.StatusInternalServerError || status == http.StatusForbidden || status == http.StatusNotAcceptable
+}
+
 // isDenial reports whether the server does not offer a request, or not to this credential.
 func isDenial(err error) bool {
 	return slices.Contains([]int{
@@ -100,8 +106,8 @@ func (p *pusher) sendBulk(ctx context.Context, revisions []*outgoingRevision, re
 	}
 	specification := request{method: http.MethodPost, path: "/_bulk_docs", needsQuorum: true}
 	err := p.remote.exchangeJSON(ctx, specification.withJSON(body), nil, &rows)
-	if remote.GetStatusCode(err) == http.StatusInternalServerError {
-		// A validation function can cause that status. No revision is the cause if an empty request fails too.
+	if mayConcernOneRevision(err) {
+		// No revision is the cause if an empty request fails too.
 		if err := p.remote.exchangeJSON(ctx, specification.withJSON([]byte(`{"new_edits":false,"docs":[]}`)), nil, &rows); err != nil {
 			return err
 		}
@@ -109,7 +115,7 @@ func (p *pusher) sendBulk(ctx context.Context, revisions []*outgoingRevision, re
 			err = p.remote.exchangeJSON(ctx, specification.withJSON(body), nil, &rows)
 		}
 	}
-	switch isRefused := isContentRefusal(err) || remote.GetStatusCode(err) == http.StatusInternalServerError; {
+	switch isRefused := isContentRefusal(err) || mayConcernOneRevision(err); {
 	case isRefused && len(revisions) == 1:
 		result.addFailure(revisions[0].id, revisions[0].leaf.ID.String(), err)
 		return nil
