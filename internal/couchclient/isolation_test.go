@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/couchclient"
+	"github.com/portmere/coppice/internal/revtree"
+	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -55,6 +57,31 @@ func TestTemporaryTransferErrorSetsNothingAside(t *testing.T) {
 			}
 			return isFailing
 		})
+		f.replicate()
+		f.requireConverged()
+	})
+}
+
+func TestOutageOfAllAttachmentsEndsTheirRetries(t *testing.T) {
+	forEachDirection(t, func(t *testing.T, f *fixture) {
+		// Eight transfers get five attempts, and at most seven more start before the last of those has failed.
+		const documentCount, maxRequestCount = 40, 15*5 + 25
+		for index := range documentCount {
+			writeEdits(t, f.source, store.Edit{ID: fmt.Sprint("photo-", index), Body: []byte(`{}`), Attachments: []revtree.Attachment{storeAttachment(t, f.source, "photo", []byte("pixels"))}})
+		}
+		var requestCount atomic.Int64
+		f.setInterceptor(func(w http.ResponseWriter, r *http.Request, _ http.Handler) bool {
+			isTransfer := strings.Contains(r.URL.Path, "/photo-")
+			if isTransfer {
+				requestCount.Add(1)
+				w.WriteHeader(http.StatusServiceUnavailable)
+			}
+			return isTransfer
+		})
+		if statistics := f.replicate(); statistics.WriteFailures != documentCount || requestCount.Load() > maxRequestCount {
+			t.Errorf("%d failures after %d requests, expected %d after at most %d", statistics.WriteFailures, requestCount.Load(), documentCount, maxRequestCount)
+		}
+		f.setInterceptor(nil)
 		f.replicate()
 		f.requireConverged()
 	})

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -36,6 +37,8 @@ type remoteDatabase struct {
 	url     string
 	headers http.Header
 	client  http.Client
+	// failedTransferCount counts the revisions that retryTransfer has set aside for a temporary error since its latest success.
+	failedTransferCount atomic.Int64
 }
 
 func newRemoteDatabase(rawURL string, headers http.Header, client *http.Client) (*remoteDatabase, error) {

@@ -49,12 +49,13 @@ func RetryTransient(ctx context.Context, isPermanent func(error) bool, run func(
 
 // retryTransfer repeats transfer, whose requests concern one revision. It decides whose failure an error is: it returns a
 // refusalError if the server has answered for the database after each attempt. Any other error ends the session.
+// Once maxTransferCount transfers in a row have kept failing, each gets one attempt until one succeeds: their delays would hold back the feed.
 func (r *remoteDatabase) retryTransfer(ctx context.Context, transfer func() error) error {
 	var sessionError error
 	internalErrorCount := 0
 	err := RetryTransient(ctx, func(err error) bool {
 		// CouchDB answers 500 for a failed validation function or an unreadable file, which no delay cures.
-		return sessionError != nil || isRefusal(err) || internalErrorCount > 1
+		return sessionError != nil || isRefusal(err) || internalErrorCount > 1 || r.failedTransferCount.Load() >= maxTransferCount
 	}, func() error {
 		err := transfer()
 		switch status := remote.GetStatusCode(err); {
@@ -68,8 +69,14 @@ func (r *remoteDatabase) retryTransfer(ctx context.Context, transfer func() erro
 		}
 		return err
 	})
-	if err == nil || sessionError != nil || ctx.Err() != nil {
+	switch {
+	case err == nil:
+		r.failedTransferCount.Store(0)
+		return nil
+	case sessionError != nil || ctx.Err() != nil:
 		return cmp.Or(sessionError, err)
+	case isTransient(err) && !isRefusal(err):
+		r.failedTransferCount.Add(1)
 	}
 	return refusalError{err}
 }
