@@ -18,3 +18,5 @@ A tombstone that arrives while `auto_merge` is off has no mark. If the setting w
 
 **Tests.** `TestRelayedDeletionStaysADeleteConflict`, `TestRelayedDeletionStaysADeleteConflictWithAutomaticMerges`. The property tests of package `routing` generate the third kind.
 The script passes with `auto_merge`, also with a tablet of 0.5.0 in the fleet, and so does that of bug 1081.
+
+**Tried by a tester model** with PouchDB, two hubs, a depot, `auto_merge` and a restart: all three list the delete conflict, which none did at a3e647b6, and a resolution ends it.

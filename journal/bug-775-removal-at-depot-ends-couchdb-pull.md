@@ -15,3 +15,5 @@ Its own feed lists the document again if that returns. A revision that only anot
 The cache has 262,144 hashes instead of 65,536 whole keys, about 30 MB by calculation. A restart empties it.
 
 **Test.** `TestCouchDBReplicatorContinuesAfterARemovalAtADepot`. The script passes with CouchDB 3.3.1.
+
+**Tried by a tester model:** CouchDB and PouchDB pulled from a hub, a sharded hub and a depot through a slow proxy, while about 340 orders moved and were edited. No leaf was skipped for good, and no later body reached the former crew.

@@ -14,3 +14,5 @@ A replicator's batch with a new photo still gets 503, but its other documents ar
 **Cost.** A `_bulk_docs` request is read to its end before its 503. PouchDB repeats the batch with the new photo, so its later batches wait for the bucket; no row makes it retry one document.
 
 **Test.** `TestRepeatedInlineAttachmentNeedsNoBucket`. The script passes with PouchDB 9.0.0.
+
+**Tried by a tester model:** PouchDB pushed text edits, renamed, copied and new photos and a resolution through an outage. No order vanished, and every leaf arrived afterwards.

@@ -13,3 +13,5 @@ So a reset or a 502 for one attachment, which also ended every call, no longer d
 **Cost.** One more request for each failed attempt. An attachment that always gets a temporary error holds one of the eight transfers for 1.5 to 3 s.
 
 **Tests.** `TestPullContinuesAfterAForbiddenAttachment`, `TestFailingTransferIsSetAsideAndRetriedByTheNextCall`, `TestTemporaryTransferErrorSetsNothingAside`, `TestFailureOfTheWholeServerSetsNoTransferAside`, `TestPullSplitsARequestThatIsTooLarge`.
+
+**Tried by a tester model** against CouchDB 3.3.1, which found bugs [1370](bug-1370-damaged-body-blocks-its-shard.md), [1371](bug-1371-proxy-refuses-one-document.md) and [1372](bug-1372-attachment-retries-hold-back-the-feed.md).

@@ -12,3 +12,5 @@ That alone would let a client that repeats its call after each timeout pile up c
 **Cost.** Equal one-shot calls run one after the other, also between Coppice servers.
 
 **Tests.** `TestOneShotReplicationOutlastsItsClientConnection`, `TestAbandonedReplicationEndsWithItsCredential`, `TestEqualReplicationsShareOneQueuedRun`.
+
+**Tried by a tester model:** a running and a queued call without clients end on cancellation, removal of the user, deletion of the database, going offline and shutdown.

@@ -11,3 +11,5 @@
 **Cost.** Deleting a database no longer removes its continuous replications. They must be cancelled.
 
 **Test.** `TestContinuousReplicationResumesAfterItsLocalDatabaseIsRecreated`.
+
+**Tried by a tester model:** a pull, a push, a local and a relayed replication resume after either database is recreated.

@@ -11,3 +11,5 @@ A server whose history or translation includes the second rewinds the depot to t
 It still repeats its whole feed if it has restarted and not synced since, if the other hub lagged behind that acknowledgement, and for `removals=true`, because a depot uploads no removals. So does a gateway.
 
 **Tests.** `TestRowOfAHubMakesADepotRepeatOnlyItsLatestChanges`, `TestDepotRewindsToItsUploadOnlyIfTheServerHasIt`.
+
+**Tried by a tester model:** 304 readers switched between hubs and chained depots that went offline and restarted. Three kept an older state, each in a case that bug 940 lists.

@@ -323,3 +323,28 @@ func TestRowOfAHubMakesADepotRepeatOnlyItsLatestChanges(t *testing.T) {
 		})
 	}
 }
+
+func TestReaderThatAlternatesBetweenAShardedHubAndAGatewayReachesTheEnd(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 1373, "expected a round without rows")
+	const orderCount, roundCount = 5, 10
+	c := clustertest.New(t)
+	fleet, err := c.AddFleet(cluster.Topology{Database: database, HubCount: 2, GatewayCount: 2, ShardCount: 2, RevsLimit: revsLimit})
+	require.NoError(t, err)
+	require.NoError(t, c.Start(t.Context()))
+	for _, hub := range fleet.Hubs {
+		clustertest.WaitUntil(t, func() error { return hub.Client().DoJSON(t.Context(), http.MethodGet, "/orders", nil, nil) })
+	}
+	// The hub's rows suffice: it repeats them if the token loses its position.
+	require.NoError(t, writeOrders(t.Context(), fleet.Hubs[0], "order", orderCount))
+	clustertest.WaitUntil(t, func() error {
+		return fleet.Gateways[0].Client().DoJSON(t.Context(), http.MethodGet, "/orders/_changes", nil, nil)
+	})
+	reader := newWinnerReader("")
+	for range roundCount {
+		if reader.readPage(t, fleet.Hubs[0])+reader.readPage(t, fleet.Gateways[0]) == 0 {
+			return
+		}
+	}
+	t.Errorf("each of %d rounds has rows, expected a round without rows", roundCount)
+}
