@@ -9,6 +9,6 @@ Such a depot had an on-demand tablet, and an order lost a photo. `coppice sync` 
 
 **Rejected.** Admitting users to `_retained`: a server cannot tell such a depot from a device.
 
-**Left.** Such a depot uploads no retained file, as before that fix. It needs a depot's token for that.
+**Left.** Such a depot uploaded no retained file until [bug 1359](bug-1359-password-depot-loses-retained-photos.md) was fixed.
 
-**Test.** `TestSyncOfAStoppedDepotWithAUserPasswordSkipsItsRetainedAttachments`. On real processes, the sync exited with 5 before the fix and 0 after it.
+**Test.** `TestSyncOfAStoppedDepotWithAUserPasswordSkipsRetentionsOutsideItsWriteGrant`. On real processes, the sync exited with 5 before the fix and 0 after it.

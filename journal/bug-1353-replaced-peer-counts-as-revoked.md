@@ -12,6 +12,6 @@ That ended the only session that could deliver the new credential's record.
 
 **Fix.** A peer that states a token of its own name is judged by that token alone, as `docs/security.md` says. A revoked hub states a token that the revocation covers.
 
-**Cost.** A revoked hub that has learned of its revocation can issue itself a later token, and its peers now dial it again. They already accepted its connections with such a token. Revoking its keys ends both.
+**Cost.** A revoked hub that has learned of its revocation can issue itself a later token, and its peers now dial it again. They already accepted its connections with such a token. Revoking its keys was meant to end both. A tester model showed that it did not: [bug 1400](bug-1400-revoked-hub-issues-itself-a-token.md).
 
 **Test.** `TestEmptyHubRecoversFromAPeerThatWasReplacedUnderItsName`.

@@ -7,6 +7,10 @@ It then restarts while its hub is down, and gives the tablet 200. With free spac
 
 **Cause.** `StoreBlock` writes the refusal to the store that has just refused the revocation.
 
-**Fix.** None was tried. The refusal needs a record that takes no space, such as the name of a file that exists already. Refusing after every start on a full disk would stop the reads of a cut-off depot that has missed nothing.
+**Fix.** A server with a source of revocations keeps an empty file, `auth-block.off`. If the store refuses the block, the server renames it to `auth-block.on`, which needs no free space. A start then finds the block, and its end renames the file back. On the tmpfs, the depot answered 503 after the restart.
 
-**Test.** `TestDepotThatCouldNotStoreARevocationRefusesCredentialsAfterARestart` is expected to fail.
+**Rejected.** Refusing after every start on a full disk would stop the reads of a cut-off depot that has missed nothing.
+
+**Cost.** One fsync of the directory at the first start. A file system that is read-only, or refuses a rename when it is full, still loses the block at a restart.
+
+**Test.** `TestDepotThatCouldNotStoreARevocationRefusesCredentialsAfterARestart`.

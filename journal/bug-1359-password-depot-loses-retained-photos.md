@@ -7,6 +7,10 @@
 
 **Cause.** A hub takes retained files only from servers, and cannot tell such a depot from a device.
 
-**Fix.** None. Failing the sync was bug 1100. The steps of the rollback now say what to do about that log line.
+**Fix.** A user may now store a retention under a depot's rules: for a document that it may edit, a former channel that it reads, and only with the content.
+It could already create the same retention by adding that attachment and removing it. A tablet's token is still refused. With the script, the photo arrived.
 
-**Test.** `TestSyncOfAStoppedDepotWithAUserPasswordLeavesNoRetainedAttachmentBehind` is expected to fail.
+**Rejected.** Failing the sync, which was bug 1100.
+
+**Tests.** `TestSyncOfAStoppedDepotWithAUserPasswordLeavesNoRetainedAttachmentBehind`, and the users in `TestDepotUploadsOnlyRetentionsThatItsGrantsCover`.
+The test of bug 1100 now uses a user whose write grant does not cover the order.

@@ -106,7 +106,7 @@ func (n *Node) updateAuthLink() error {
 		if l := n.getLink(authDatabase); l != nil {
 			n.deleteLink(authDatabase)
 			// If this fails, a later link refuses credentials until its first delivery.
-			_ = l.database.PutMetadata(store.MetadataEntry{Key: blockKey})
+			_ = n.storeBlockReason(l.database, "")
 		}
 		return n.startUnlinkedGate(authDatabase)
 	}

@@ -14,13 +14,9 @@ import (
 	"github.com/portmere/coppice/internal/store"
 )
 
-const (
-	// emptyKey is stored from the first start of an empty database's link until its first catch-up.
-	// Local writes, such as a hub's signing keys, then cannot make it look complete after a restart.
-	emptyKey = "link/empty"
-	// blockKey holds readiness.Config.BlockReason.
-	blockKey = "link/blocked"
-)
+// emptyKey is stored from the first start of an empty database's link until its first catch-up.
+// Local writes, such as a hub's signing keys, then cannot make it look complete after a restart.
+const emptyKey = "link/empty"
 
 var (
 	errCredentialsStale   = errors.New("the server cannot tell whether the credential was revoked")
@@ -55,10 +51,7 @@ func (n *Node) startGate(lifetime context.Context, database *store.Database, l *
 	config.Name, config.Role, config.HoldsCredentials = n.options.Name, n.options.Role, database.Name() == authDatabase
 	config.IsNew, config.IsEmpty, config.IsRecovering = isNewDatabase(database), emptyMarker != nil || emptyError != nil, database.NeedsRecovery()
 	if config.HoldsCredentials && l != nil {
-		blockReason, err := database.GetMetadata(blockKey)
-		if config.BlockReason = string(blockReason); err != nil {
-			config.BlockReason = "its stored state cannot be read"
-		}
+		config.BlockReason = n.loadBlockReason(database)
 	}
 	if config.IsEmpty && l != nil && len(l.settings.Peers) > 0 {
 		config.HasEmptyDisk, config.IsEstablished = n.lacksCredentials(), !config.HoldsCredentials && n.hasCaughtUpOnCredentials()
@@ -229,12 +222,10 @@ func (g *gate) storeAction(event readiness.Event, action readiness.Action) error
 	case readiness.StoreOldDisk:
 		return storeOldDisk(g.database, action.IsOld)
 	case readiness.StoreBlock:
-		entry := store.MetadataEntry{Key: blockKey}
 		if action.Reason != "" {
 			g.node.logger.Error("refusing credentials, because revocations cannot be received", "reason", action.Reason)
-			entry.Value = []byte(action.Reason)
 		}
-		return g.database.PutMetadata(entry)
+		return g.node.storeBlockReason(g.database, action.Reason)
 	}
 	return nil
 }

@@ -89,6 +89,7 @@ func (l *link) recordSession(options *replicate.ClientOptions, group *serverGrou
 			group.connected, group.server, group.epoch, group.lastError, group.progress = true, server, recorder.epoch, nil, replicate.Progress{}
 			group.recorder, recorder.interrupt = recorder, group.interrupt
 		})
+		l.storeStatusLazily()
 		notify.Send(l.connections)
 		notify.Send(l.attachments.wake)
 		if options.Continuous && !recorder.isRetentionAnnounced() {

@@ -99,6 +99,17 @@ func (l *link) flushStatus() {
 	}
 }
 
+// storeStatusLazily causes no fsync. The commit of any later download makes the status durable, and with it the epoch
+// of the server that sent the download, so that a crash cannot turn that into a pending edit.
+func (l *link) storeStatusLazily() {
+	l.flushMutex <- struct{}{}
+	defer func() { <-l.flushMutex }()
+	l.mutex.Lock()
+	stored := l.stored
+	l.mutex.Unlock()
+	_ = l.database.PutMetadataLazily(store.EncodeMetadata(l.shard.QualifyName(statusKey), stored)) // flushStatus repeats it, and logs an error.
+}
+
 // computeScopeHash identifies the servers and channels with which the link catches up.
 func (l *link) computeScopeHash() uint64 {
 	return xxh3.Hash(fmt.Appendf(nil, "%#v", [][]string{l.settings.Upstreams, l.settings.Peers, l.settings.Channels}))

@@ -68,7 +68,7 @@ func (l *link) uploadRetentions(ctx context.Context, serverURL string) error {
 			return retention.IsLost || store.IsPendingRecordID(id) || !l.shard.Contains(id)
 		})
 		missing, err := l.matchRetentions(ctx, serverURL, page)
-		if remote.GetStatusCode(err) == http.StatusForbidden { // The credential is no server's, such as a user's password.
+		if remote.GetStatusCode(err) == http.StatusForbidden { // The credential may store no retention, such as a read-only user's.
 			for _, retention := range page {
 				refusedIDs = append(refusedIDs, retention.DecodeDocumentID())
 			}

@@ -71,8 +71,9 @@ func (o *sessionObserver) checkServer(records *store.Database, server serverIden
 	previousName, readError := records.GetMetadata(key)
 	if o.isPeer {
 		err = cmp.Or(err, readError)
-		// A stated token decides for its own name. The record that follows a revocation of that name may arrive only in this session.
-		if !server.isStated || server.credential.Name != server.name {
+		// A stated token decides for its own name, because the record that follows a revocation of that name may arrive only in
+		// this session. A revoked hub can sign one with a new key, so the key must be known, unless this hub has an empty disk.
+		if !server.isStated || server.credential.Name != server.name || !server.credential.HasKnownKey(records) && !o.link.node.lacksCredentials() {
 			err = cmp.Or(err, auth.CheckNotRevoked(records, server.name))
 		}
 		// A peer without a token, or of an older version, must not shed its revocation by changing its name.

@@ -5,11 +5,9 @@ import (
 
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/test/bubbletest"
-	"github.com/portmere/coppice/test/knownbug"
 )
 
 func TestCrashAfterASyncLeavesNoDownloadPending(t *testing.T) {
-	knownbug.ExpectFailure(t, 1356, "PendingEdits = 10 after the crash")
 	bubbletest.Run(t, func(t *testing.T) {
 		f := newFleet(t)
 		f.add("hub", node.RoleHub, node.Link{}).editMany("crew", 10)

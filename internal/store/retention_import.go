@@ -55,15 +55,17 @@ func (r Retention) DecodeSHA256() [32]byte {
 	return key.sha
 }
 
-// checkRetentionSender refuses every credential but those of servers and admins.
+// checkRetentionSender refuses a tablet's token and a credential without a write grant. A user has no KeyID, and may be the
+// login of a depot. It could create the same retention by adding an attachment to the document and removing it.
 func (h *Handle) checkRetentionSender() error {
-	if !h.trustsLeaves() && h.access.Tier != TierDepot {
-		return fmt.Errorf("%w: storing a retained attachment needs a server's or an admin's credential", ErrForbidden)
+	isWritingUser := h.access.KeyID == "" && (h.access.WriteAll || len(h.write) > 0)
+	if !h.trustsLeaves() && h.access.Tier != TierDepot && !isWritingUser {
+		return fmt.Errorf("%w: storing a retained attachment needs the credential of a server, an admin, or a user with a write grant", ErrForbidden)
 	}
 	return nil
 }
 
-// checkRetentionWrite lets a depot store a retention for a document that it may edit, and name only a former channel that it reads.
+// checkRetentionWrite lets a depot or user store a retention for a document that it may edit, and name only a former channel that it reads.
 func (h *Handle) checkRetentionWrite(key retentionKey, pointer *layout.Header) error {
 	if !key.hasContent && !h.read.Contains(key.channel) {
 		return fmt.Errorf("%w: no read grant for channel %.200q", ErrForbidden, key.channel)

@@ -32,12 +32,18 @@ func TestDepotUploadsOnlyRetentionsThatItsGrantsCover(t *testing.T) {
 	photo := f.putAttachments("foreign", "other", "pixels")[0]
 	crew := []string{"crew"}
 	depot := Access{Name: "depot", Read: crew, Write: crew, Tier: TierDepot}
+	user := Access{Name: "user", Read: crew, Write: crew}
 	for _, test := range []struct {
 		name, id, channel, content string
 		access                     Access
 		expected                   error
 	}{
-		{"tablet", "own", "", "pixels", Access{Name: "tablet", Read: crew, Write: crew}, ErrForbidden},
+		{"tablet", "own", "", "pixels", Access{Name: "tablet", Read: crew, Write: crew, KeyID: "key"}, ErrForbidden},
+		{"read-only user", "own", "", "pixels", Access{Name: "reader", Read: crew}, ErrForbidden},
+		{"user with a foreign document", "foreign", "", "pixels", user, ErrForbidden},
+		{"user with a foreign channel", "own", "other", "pixels", user, ErrForbidden},
+		{"user with a digest without content", "own", "", "", user, ErrInvalidArgument},
+		{"user with a former channel without content", "own", "crew", "", user, ErrInvalidArgument},
 		{"read-only depot", "own", "", "pixels", Access{Name: "reader", Read: crew, Tier: TierDepot}, ErrForbidden},
 		{"read-only admin", "own", "", "pixels", Access{Name: "reader", ReadAll: true, Tier: TierHub}, ErrForbidden},
 		{"foreign document", "foreign", "", "pixels", depot, ErrForbidden},

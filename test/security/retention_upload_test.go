@@ -15,7 +15,6 @@ import (
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/internal/store/layout"
 	"github.com/portmere/coppice/test/clustertest"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -75,8 +74,8 @@ func TestSyncOfAStoppedServerUploadsItsRetainedAttachments(t *testing.T) {
 }
 
 // createPasswordDepot returns a stopped depot whose link logs in by password, and the keys that only it retains.
-func (f *securedFleet) createPasswordDepot() (depot *cluster.Node, keys []string) {
-	f.runOn(f.hub1, "site-password\n", "user", "set", "site", "--database", databaseName, "--read", "crew-1", "--write", "crew-1")
+func (f *securedFleet) createPasswordDepot(writeChannel string) (depot *cluster.Node, keys []string) {
+	f.runOn(f.hub1, "site-password\n", "user", "set", "site", "--database", databaseName, "--read", "crew-1", "--write", writeChannel)
 	depot = f.addNode("depot-2", "depot")
 	depot.Config.TLS.CAFile = f.depot.Config.TLS.CAFile
 	depot.Config.Links = []config.Link{{Database: databaseName, Upstreams: []string{strings.Replace(f.hub1.URL(), "://", "://site:site-password@", 1)}}}
@@ -87,9 +86,9 @@ func (f *securedFleet) createPasswordDepot() (depot *cluster.Node, keys []string
 	return depot, keys
 }
 
-func TestSyncOfAStoppedDepotWithAUserPasswordSkipsItsRetainedAttachments(t *testing.T) {
+func TestSyncOfAStoppedDepotWithAUserPasswordSkipsRetentionsOutsideItsWriteGrant(t *testing.T) {
 	t.Parallel()
-	depot, _ := startSecuredFleet(t).createPasswordDepot()
+	depot, _ := startSecuredFleet(t).createPasswordDepot("crew-2")
 	output, err := clustertest.NewCommand(t, "sync", databaseName, "--config", depot.ConfigPath()).CombinedOutput()
 	if err != nil || !strings.Contains(string(output), "no grant to upload") {
 		t.Errorf("sync = %v, %q; expected no error, and a log line about the refused retentions", err, output)
@@ -98,9 +97,8 @@ func TestSyncOfAStoppedDepotWithAUserPasswordSkipsItsRetainedAttachments(t *test
 
 func TestSyncOfAStoppedDepotWithAUserPasswordLeavesNoRetainedAttachmentBehind(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 1359, "hub-1 retains []")
 	f := startSecuredFleet(t)
-	depot, expected := f.createPasswordDepot()
+	depot, expected := f.createPasswordDepot("crew-1")
 	f.runOn(depot, "", "sync", databaseName)
 	if actual := f.listRetentionKeys(f.hub1, databaseName); !slices.Equal(actual, expected) {
 		t.Errorf("hub-1 retains %q, expected %q", actual, expected)

@@ -6,11 +6,9 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/auth"
-	"github.com/portmere/coppice/test/knownbug"
 )
 
 func TestDepotThatCouldNotStoreARevocationRefusesCredentialsAfterARestart(t *testing.T) {
-	knownbug.ExpectFailure(t, 1357, "GET /orders on depot0: 200")
 	runAuthScenario(t, 1, func(t *testing.T, f *authFleet, depot *authServer) {
 		hub := f.hubs[0]
 		token := f.requestToken(hub, "stolen", auth.RoleTablet, auth.DefaultLifetime).Token
@@ -25,5 +23,14 @@ func TestDepotThatCouldNotStoreARevocationRefusesCredentialsAfterARestart(t *tes
 		depot.startProcess()
 		time.Sleep(quietTime)
 		depot.requireReply(t, token, "GET /orders", http.StatusServiceUnavailable, "")
+
+		hub.startProcess()
+		time.Sleep(quietTime)
+		depot.requireReply(t, token, "GET /orders", http.StatusUnauthorized, "revoked")
+		hub.losePower()
+		depot.losePower()
+		depot.startProcess()
+		time.Sleep(quietTime)
+		depot.requireReply(t, f.fleetToken, "GET /orders", http.StatusOK, "")
 	})
 }
