@@ -9,3 +9,5 @@
 **Fix.** That request is checked as a write, and gets 403.
 
 **Test.** `TestAnotherSiteCannotCreateAHold`.
+
+A second tester model read the fix. Its two leads are in [the operator's leads](leads-of-operations.md).

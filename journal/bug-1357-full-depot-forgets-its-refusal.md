@@ -14,3 +14,5 @@ It then restarts while its hub is down, and gives the tablet 200. With free spac
 **Cost.** One fsync of the directory at the first start. A file system that is read-only, or refuses a rename when it is full, still loses the block at a restart.
 
 **Test.** `TestDepotThatCouldNotStoreARevocationRefusesCredentialsAfterARestart`.
+
+A logout on the full depot got 507. Its cookie then got 401, and 200 after a restart. The logout was never acknowledged, so the manual only states that.

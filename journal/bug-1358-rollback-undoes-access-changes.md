@@ -14,3 +14,5 @@
 With those steps, each token had the same access before and after. The script runs the former steps, so it still fails.
 
 **Test.** `TestSingleHubRollsBack` runs the new commands, and presents a token of a later key. The step for groups has no test.
+
+A second tester model found that the temporary link also syncs the orders, so the test no longer showed that the steps before it copy them. It now checks the copy before the link.

@@ -9,7 +9,7 @@ A tester model followed the manual's procedures on separate processes, while thr
 | The only hub on an empty disk rejects its depot's token | Confirmed: [bug 1350](bug-1350-only-hub-on-an-empty-disk.md) |
 | A depot whose link logs in by password frees photos that an offline edit needs | Confirmed for a rollback: [bug 1359](bug-1359-password-depot-loses-retained-photos.md) |
 | Single-hub rollbacks with key rotations stall | A token that a later key has signed or renewed got 401: [bug 1358](bug-1358-rollback-undoes-access-changes.md). With new tokens, rollbacks to 0.4.0 and 0.5.0 after two rotations converged |
-| A depot on a full disk forgets its 503 if it restarts while cut off | Confirmed: [bug 1357](bug-1357-full-depot-forgets-its-refusal.md). Logouts were not tried |
+| A depot on a full disk forgets its 503 if it restarts while cut off | Confirmed: [bug 1357](bug-1357-full-depot-forgets-its-refusal.md). A logout gets 507 there |
 | The backup of a recovering hub hides the alarm, or loses revocations | Refuted, in one run. It got 503 until the depot had returned its records. The first one that succeeded had the revocation, and a restore that lacked a dropped edit raised the alarm |
 | `GET /_backup?object_references=true` from another site creates a hold | Confirmed: [bug 1355](bug-1355-another-site-creates-a-hold.md) |
 | A killed tablet counts its downloads as pending | Confirmed: [bug 1356](bug-1356-crash-makes-downloads-pending.md) |
@@ -30,3 +30,5 @@ Bugs 1351 to 1354 came from the same runs.
 - After `shard remove-hub`, a hub whose `shards.hub` lists only itself and the removed hub never recovers an empty disk, and its 503 names no cause. The manual says to keep that list current, but no command prints the step.
 - `coppice sync` on a stopped hub of a sharded fleet says that the database does not exist.
 - Once, on an overloaded machine, an empty depot behind gateways logged no error and still answered 503 after 70 s, during a shard move. Of 40 repetitions, one took 36 s and the others at most 5 s.
+- Read, not run: over plain HTTP to another host, a browser's navigation has neither `Sec-Fetch-Site` nor `Origin`, so the check of bug 1355 passes it.
+- Read, not run: each `GET /_backup` from another site takes one entry of the bounded list of unconfirmed backups.

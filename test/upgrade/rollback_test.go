@@ -127,7 +127,13 @@ func TestFleetRollsBack(t *testing.T) {
 func TestSingleHubRollsBack(t *testing.T) {
 	skipUnlessReleaseSyncs(t)
 	t.Parallel()
-	output := runRollbackCommands(t, t.TempDir(), beforeRollbackScript, readCommands(t, "The only hub copies")+afterRollbackScript)
+	// The temporary link also syncs the orders, so it could hide a fault of the commands before it.
+	const checkCopyScript = `coppice export orders --data data > copied.jsonl
+grep -q from-backup copied.jsonl
+grep -q written-after-upgrade copied.jsonl
+if grep -q deleted-after-upgrade copied.jsonl; then exit 1; fi
+`
+	output := runRollbackCommands(t, t.TempDir(), beforeRollbackScript, checkCopyScript+readCommands(t, "The only hub copies")+afterRollbackScript)
 	for text, isExpected := range map[string]bool{
 		`"from-backup"`: true, `"written-after-upgrade"`: true, `"deleted-after-upgrade"`: false, `"name":"issued-after-upgrade"`: true,
 	} {
