@@ -49,7 +49,7 @@ func (n *Node) storeBlockReason(records *store.Database, reason string) error {
 }
 
 func (n *Node) locateBlockMarker(name string) (filesystem vfs.FS, path string) {
-	filesystem = cmp.Or(n.options.Store.FS, vfs.Default)
+	filesystem = n.store.GetFilesystem()
 	return filesystem, filesystem.PathJoin(n.options.Store.Directory, name)
 }
 

@@ -110,3 +110,6 @@ func (o Options) getTuning() tuning {
 	}
 	return t
 }
+
+// GetFilesystem returns Options.FS, or its default, which creates private files.
+func (s *Store) GetFilesystem() vfs.FS { return s.options.FS }
