@@ -4,6 +4,11 @@
 
 **Cause.** `_diff` compares each loser only with the winner. The depot's leaf equals their common ancestor, so its row has no change, and the console adds up the rows.
 
-**Open.** The console cannot tell from a pruned tree whether two losers share a revision that the winner lacks. `_diff` would have to compare the losers in pairs, or merge them in turn as `PlanMerge` does, which changes the meaning of its rows.
+**Fix.** With `merged=true`, `_diff` compares each loser with the merge of the leaves before it, by the `Merger` and the ancestry of `PlanMerge`. The console applies those steps in order, and asks about each conflict. It no longer combines rows itself. Without the parameter the rows keep their meaning.
 
-**Test.** `TestConsoleKeepsACorrectionInOneOfTwoLosers` is expected to fail.
+Comparing the losers in pairs was rejected: it would still leave a second merge in JavaScript.
+
+**Cost.** If one loser adds an object and a related one changes a member of it, the paths overlap. The console then shows the changes without a proposal.
+
+**Tests.** `TestConsoleKeepsACorrectionInOneOfTwoLosers`, and `TestMergeStepsAgreeWithPlanMerge` on 500 random trees of three to five leaves.
+In Chromium, on 120 random trees with `max` and `union` rules, the console proposed the body of `auto_merge` for 85, and asked about the 35 that `auto_merge` left.

@@ -134,7 +134,11 @@ func convertSide(edit *revhistory.Edit, value jsontext.Value) *DiffSide {
 
 // GetDiff is store.Handle.GetDiff in the form of a response.
 func GetDiff(handle *store.Handle, id string, includesMerged bool) (Diff, error) {
-	stored, err := handle.GetDiff(id)
+	getDiff := handle.GetDiff
+	if includesMerged {
+		getDiff = handle.GetMergeSteps
+	}
+	stored, err := getDiff(id)
 	diff := Diff{Winner: stored.Winner.String()}
 	for _, row := range stored.Rows {
 		converted := DiffRow{Revision: row.Revision.String(), State: string(row.State)}

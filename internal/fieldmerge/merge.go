@@ -116,6 +116,8 @@ type Merger struct {
 	attachments attachmentSet
 	// assignments are the changes of the current loser, which apply only if none conflicts.
 	assignments []assignment
+	// SkipsConflicts makes MergeLoser leave each conflicting value as it is, and apply the other changes.
+	SkipsConflicts bool
 }
 
 type assignment struct {
@@ -143,10 +145,11 @@ func (m *Merger) MergeLoser(base, loser Content) bool {
 		if areEqualAttachments(loserSet[name], baseSet[name]) || areEqualAttachments(loserSet[name], m.attachments[name]) {
 			continue
 		}
-		if !areEqualAttachments(m.attachments[name], baseSet[name]) {
+		if areEqualAttachments(m.attachments[name], baseSet[name]) {
+			changedNames = append(changedNames, name)
+		} else if !m.SkipsConflicts {
 			return false
 		}
-		changedNames = append(changedNames, name)
 	}
 	for _, name := range changedNames {
 		m.attachments[name] = loserSet[name]
@@ -170,11 +173,11 @@ func (m *Merger) mergeChildren(rules *ruleNode, base, winner, loser *node) bool 
 			}
 			continue
 		}
-		merged, ok := rule.mergeValues(baseChild.value, winnerChild.encode(), loserChild.value)
-		if !ok {
+		if merged, ok := rule.mergeValues(baseChild.value, winnerChild.encode(), loserChild.value); ok {
+			m.assignments = append(m.assignments, assignment{winner, name, merged})
+		} else if !m.SkipsConflicts {
 			return false
 		}
-		m.assignments = append(m.assignments, assignment{winner, name, merged})
 	}
 	return true
 }

@@ -43,26 +43,51 @@ type Edit struct {
 }
 
 // ListDiffRows returns a row for each live loser, in leaf order. The live leaves must have their bodies.
-func (g *Graph) ListDiffRows(conditions Conditions) (rows []DiffRow) {
+func (g *Graph) ListDiffRows(conditions Conditions) []DiffRow {
+	return g.compareLosers(conditions, false)
+}
+
+// ListMergeSteps is ListDiffRows, but compares each loser with the merge of the leaves before it, as PlanMerge does.
+// A conflicting value stays as it was. So the loser's changes of all rows, applied in order to the winner, give the merge.
+// A value that an earlier loser has supplied has no WinnerEdit, and is listed only if this loser has changed it too.
+func (g *Graph) ListMergeSteps(conditions Conditions) []DiffRow {
+	return g.compareLosers(conditions, true)
+}
+
+func (g *Graph) compareLosers(conditions Conditions, mergesLosers bool) (rows []DiffRow) {
 	winner := g.leaves[0]
-	winnerAncestry := g.newAncestry(g.vertices[winner.ID])
+	winnerVertex, content := g.vertices[winner.ID], getContent(winner)
+	merged, merger := g.newAncestry(winnerVertex), g.policy.NewMerger(content)
+	merger.SkipsConflicts = true
 	finder := editFinder{graph: g, lookups: make(map[*vertex]*fieldmerge.Lookup), edits: make(map[editKey]*Edit)}
 	for _, loser := range g.listLosers() {
-		row := DiffRow{Revision: loser.ID, State: StateUnknownBase}
-		if base, ok := winnerAncestry.buildBase(winnerAncestry.findBranch(g.vertices[loser.ID])); ok {
-			for _, c := range g.policy.ListChanges(base, getContent(winner), getContent(loser)) {
-				change := Change{Change: c}
-				if c.IsWinnerChanged {
-					change.WinnerEdit = finder.findEdit(g.vertices[winner.ID], c.Path, c.Winner)
-				}
-				if c.IsLoserChanged {
-					change.LoserEdit = finder.findEdit(g.vertices[loser.ID], c.Path, c.Loser)
-				}
+		row, b := DiffRow{Revision: loser.ID, State: StateUnknownBase}, merged.findBranch(g.vertices[loser.ID])
+		base, ok := merged.buildBase(b)
+		if mergesLosers && b.isRedundant() {
+			base, ok = getContent(loser), true
+		}
+		if !ok {
+			rows = append(rows, row)
+			continue
+		}
+		for _, c := range g.policy.ListChanges(base, content, getContent(loser)) {
+			change := Change{Change: c}
+			if c.IsWinnerChanged && (!mergesLosers || finder.loadLookup(winnerVertex).HasValue(c.Path, c.Winner)) {
+				change.WinnerEdit = finder.findMergedEdit(winnerVertex, c.Path, c.Winner)
+			}
+			if c.IsLoserChanged {
+				change.LoserEdit = finder.findEdit(g.vertices[loser.ID], c.Path, c.Loser)
+			}
+			if change.WinnerEdit != nil || change.LoserEdit != nil {
 				row.Changes = append(row.Changes, change)
 			}
-			row.State = conditions.classifyConflict(winner, loser, row.Changes)
 		}
-		rows = append(rows, row)
+		row.State = conditions.classifyConflict(winner, loser, row.Changes)
+		if rows = append(rows, row); mergesLosers {
+			merger.MergeLoser(base, getContent(loser))
+			merged.addBranch(b)
+			content, finder.mergedLosers = merger.BuildContent(), append(finder.mergedLosers, g.vertices[loser.ID])
+		}
 	}
 	return rows
 }
@@ -90,6 +115,8 @@ type editFinder struct {
 	lookups     map[*vertex]*fieldmerge.Lookup
 	edits       map[editKey]*Edit
 	cachedBytes int
+	// mergedLosers are those of the earlier rows of ListMergeSteps.
+	mergedLosers []*vertex
 }
 
 type editKey struct {
@@ -138,6 +165,23 @@ func (f *editFinder) findEdit(leaf *vertex, path jsontext.Pointer, value jsontex
 		}
 	}
 	f.edits[key] = latest
+	return latest
+}
+
+// maxAttributedLosers bounds the search of findMergedEdit. The console proposes no merge of more.
+const maxAttributedLosers = 8
+
+// findMergedEdit is findEdit for winner, unless one of f.mergedLosers has set value later, as by undoing a change that winner lacks.
+func (f *editFinder) findMergedEdit(winner *vertex, path jsontext.Pointer, value jsontext.Value) *Edit {
+	latest := f.findEdit(winner, path, value)
+	for _, loser := range f.mergedLosers[:min(len(f.mergedLosers), maxAttributedLosers)] {
+		if !f.loadLookup(loser).HasValue(path, value) {
+			continue
+		}
+		if edit := f.findEdit(loser, path, value); edit.Revision.Compare(latest.Revision) > 0 {
+			latest = edit
+		}
+	}
 	return latest
 }
 

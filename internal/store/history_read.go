@@ -102,11 +102,20 @@ type Diff struct {
 
 // GetDiff compares each live loser of id with the winner.
 func (h *Handle) GetDiff(id string) (Diff, error) {
+	return h.buildDiff(id, (*revhistory.Graph).ListDiffRows)
+}
+
+// GetMergeSteps is GetDiff with the rows of revhistory.Graph.ListMergeSteps.
+func (h *Handle) GetMergeSteps(id string) (Diff, error) {
+	return h.buildDiff(id, (*revhistory.Graph).ListMergeSteps)
+}
+
+func (h *Handle) buildDiff(id string, listRows func(*revhistory.Graph, revhistory.Conditions) []revhistory.DiffRow) (Diff, error) {
 	history, err := h.readDocumentHistory(id)
 	if err != nil {
 		return Diff{}, err
 	}
-	return Diff{history.tree.leaves[0].ID, history.ListDiffRows(history.conditions)}, nil
+	return Diff{history.tree.leaves[0].ID, listRows(history.Graph, history.conditions)}, nil
 }
 
 // ListHistory is revhistory.Graph.ListRows for the document id.

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/cluster"
-	"github.com/portmere/coppice/test/knownbug"
 )
 
 func TestConsoleResolution(t *testing.T) {
@@ -22,7 +21,6 @@ func TestConsoleInbox(t *testing.T) {
 
 func TestConsoleKeepsACorrectionInOneOfTwoLosers(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 1334, "the proposed merge undoes the correction")
 	hub := startNode(t, "hub-central", "hub", func(*cluster.Node) {})
 	runJavaScriptTests(t, newCoppiceServer(hub), "console_related_losers.test.js")
 }

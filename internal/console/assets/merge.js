@@ -11,7 +11,7 @@ import { resolveConflict } from "./submit.js";
 /** @import {DiffRow, Side, Version} from "./api.js" */
 /** @import {Snapshot} from "./review.js" */
 /** @typedef {{version: Version, side: Side}} Option a side that has changed a value */
-/** @typedef {{path: string, base?: string, options: Option[], proposals: Set<string | undefined>, isConflict: boolean}} Field */
+/** @typedef {{path: string, base?: string, options: Option[], proposal?: {value?: string}, isConflict: boolean}} Field */
 
 const maxLeafCount = 9;
 const attachmentPrefix = "/_attachments/";
@@ -19,7 +19,7 @@ const attachmentPrefix = "/_attachments/";
 /**
  * @param {Version} winner
  * @param {Version[]} losers in the order of rows
- * @param {DiffRow[]} rows
+ * @param {DiffRow[]} rows the steps of the server's merge, each of which follows the earlier ones
  * @returns {Field[]} the changes of all leaves, by path
  */
 function collectFields(winner, losers, rows) {
@@ -27,14 +27,16 @@ function collectFields(winner, losers, rows) {
   const fields = new Map();
   for (const [index, row] of rows.entries()) {
     for (const change of row.changes ?? []) {
-      const field = fields.get(change.path) ?? { path: change.path, base: change.base, options: [], proposals: new Set(), isConflict: false };
+      const field = fields.get(change.path) ?? { path: change.path, base: change.base, options: [], isConflict: false };
       fields.set(change.path, field);
       if (change.winner && !field.options.some(({ version }) => version === winner)) field.options.unshift({ version: winner, side: change.winner });
       if (!change.loser) continue;
+      field.isConflict ||= change.conflict;
+      // This loser has replaced a value that it shared with an earlier leaf.
+      if (!field.isConflict && !change.winner && change.merged === change.loser.value) field.options = field.options.filter(({ side }) => side.value !== change.base);
       field.options.push({ version: losers[index], side: change.loser });
       // The description of an attachment in a diff is no stub.
-      if (!change.conflict) field.proposals.add(change.path.startsWith(attachmentPrefix) ? findValue(losers[index].body, change.path) : change.merged);
-      field.isConflict ||= change.conflict || field.proposals.size > 1;
+      field.proposal = { value: change.path.startsWith(attachmentPrefix) ? findValue(losers[index].body, change.path) : change.merged };
     }
   }
   return [...fields.values()];
@@ -77,7 +79,7 @@ export async function createMergeCards(database, id, current, winner) {
   const buildBody = () => fields.reduce((body, field) => {
     const choice = choices.get(field);
     if (choice) return replaceValue(body, field.path, findValue(choice.version.body, field.path));
-    return field.isConflict || field.proposals.size === 0 ? body : replaceValue(body, field.path, [...field.proposals][0]);
+    return field.isConflict || !field.proposal ? body : replaceValue(body, field.path, field.proposal.value);
   }, winner.body);
   const preview = createElement("pre");
   const showPreview = () => preview.replaceChildren(isolateStrings(buildBody()) || "");

@@ -5,7 +5,7 @@ import { test } from "node:test";
 
 import { callServer, launchBrowser, origin, password, username } from "./support.js";
 
-test("a loser's correction of a shared change is kept or asked about", async (context) => {
+test("a loser's correction of a shared change is kept", async (context) => {
   await callServer("PUT", "/orders");
   await callServer("PUT", "/orders/_policy", { history_days: 45 });
   let { rev } = await callServer("PUT", "/orders/order", { result: "fail" });
@@ -26,5 +26,5 @@ test("a loser's correction of a shared change is kept or asked about", async (co
   await page.getByRole("button", { name: "Log in", exact: true }).click();
   const proposal = JSON.parse(await page.locator("form details pre").textContent() ?? "");
   assert.equal(proposal.note, "locked");
-  assert.ok(proposal.result === "fail" || await page.locator('input[name="/result"]').count() > 0, "the proposed merge undoes the correction");
+  assert.equal(proposal.result, "fail", "the proposed merge undoes the correction");
 });
