@@ -10,6 +10,10 @@ It did not for a native tablet with a valid credential.
 
 **Cause.** A hub deletes an accepted record once its peer has the edit, and judges the depot's next offer anew, by the author's rights. That stores the record again, and the review deletes it because the document covers it. The depot succeeds only if it asks in between.
 
-**Open.** Accepting every covered push, or judging it by the depot's rights, would let a client [test guessed revision ids](../docs/limits.md#other-ambiguous-histories). The hubs would have to remember which deleted records were released or merged.
+**Fix.** A hub notes whether the document covered a forwarded push on arrival. If it did not, and the hubs hold the push later, the record's tombstone has the body `{"merged":true}`. Every hub accepts a repetition of that record id, whatever its content.
 
-**Test.** `TestHubAcceptsTheRepetitionOfAReleasedRecord` is expected to fail.
+Accepting every covered push would let a client [test guessed revision ids](../docs/limits.md#other-ambiguous-histories). A right guess is covered on arrival, so it stays refused like a wrong one.
+
+**Cost.** One more replay for each refused record. A push that reached the hubs another way before the depot forwarded it looks like a guess, and stays listed there.
+
+**Tests.** `TestHubAcceptsTheRepetitionOfAReleasedRecord`, `TestHubRefusesTheRepetitionOfAGuessedRevision`.

@@ -76,6 +76,8 @@ type PendingRecord struct {
 	HasOnlyTombstones bool `json:"only_tombstones,omitzero"`
 	// IsRepeated marks, on a forwarder, the first push of a sender that an unverified eviction marker covers. See hub_epoch.go.
 	IsRepeated bool `json:"repeated,omitzero"`
+	// WasCovered marks, on a hub, a forwarded push that the document covered on arrival. It may be a guess of a revision id.
+	WasCovered bool `json:"covered,omitzero"`
 	// IsDiscarded marks a record without content, which keeps the same push from being stored again.
 	IsDiscarded bool `json:"discarded,omitzero"`
 	// IsLost accompanies IsDiscarded if damage has taken the content. The same push is then stored again.
@@ -287,7 +289,7 @@ func (d *Database) writeRecord(record *PendingRecord, inlinePush []byte, attachm
 		return err
 	}
 	return d.updateRecord(record, func(t *transaction, c *change) error {
-		if err := t.deleteLiveLeaves(c); err != nil {
+		if err := t.deleteLiveLeaves(c, "{}"); err != nil {
 			return err
 		}
 		var parent revtree.RevisionID
@@ -299,14 +301,38 @@ func (d *Database) writeRecord(record *PendingRecord, inlinePush []byte, attachm
 }
 
 // deleteRecord leaves a tombstone on a hub, for its peers, and otherwise an eviction marker. It spares a record that was rewritten since entry.
-func (d *Database) deleteRecord(entry *pendingEntry) error {
+func (d *Database) deleteRecord(entry *pendingEntry) error { return d.deleteRecordAs(entry, "{}") }
+
+// mergedTombstoneBody marks the tombstone of a forwarded record whose push entered the document after the record had arrived.
+const mergedTombstoneBody = `{"merged":true}`
+
+// hasMergedTombstone reports whether a hub has deleted the record id with mergedTombstoneBody.
+func (d *Database) hasMergedTombstone(id string) (isMerged bool, _ error) {
+	err := d.WithAccess(FullAccess).WithHidden().View(pendingRecordPrefix+id, func(stored *Document) error {
+		for _, leaf := range stored.State.Leaves() {
+			leaf, err := stored.LoadLeaf(leaf)
+			if err != nil {
+				return err
+			}
+			isMerged = isMerged || leaf.Deleted && string(leaf.Body) == mergedTombstoneBody
+		}
+		return nil
+	})
+	// The sender's record replaces a damaged one.
+	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrCorruption) {
+		return false, nil
+	}
+	return isMerged, err
+}
+
+func (d *Database) deleteRecordAs(entry *pendingEntry, tombstoneBody string) error {
 	return d.updateRecord(&entry.PendingRecord, func(t *transaction, c *change) error {
 		if c.previous.Sequence != entry.sequence {
 			return nil
 		}
 		t.mayUseReserve = true
 		if d.isHub() {
-			return t.deleteLiveLeaves(c)
+			return t.deleteLiveLeaves(c, tombstoneBody)
 		}
 		t.replaceWithEvictionMarker(c)
 		return nil
@@ -325,9 +351,9 @@ func (d *Database) updateRecord(record *PendingRecord, mutate func(*transaction,
 	})
 }
 
-func (t *transaction) deleteLiveLeaves(c *change) (err error) {
+func (t *transaction) deleteLiveLeaves(c *change, tombstoneBody string) (err error) {
 	for c.state.LiveLeafCount() > 0 && err == nil {
-		err = t.extendRecord(c, c.state.Winner().ID, revtree.Leaf{Deleted: true, Body: []byte("{}")})
+		err = t.extendRecord(c, c.state.Winner().ID, revtree.Leaf{Deleted: true, Body: []byte(tombstoneBody)})
 	}
 	return err
 }

@@ -383,6 +383,10 @@ func (d *Database) reviewQuarantinedRecord(entry *pendingEntry, check ReplicaChe
 	if isHeld, _ := check(entry.DocumentID, sequence); !isHeld {
 		return true, nil
 	}
+	// The forwarder repeats its record until it is accepted, and its senders' rights may never allow that.
+	if IsPendingRecordID(entry.SourceID) && !entry.WasCovered {
+		return false, d.deleteRecordAs(entry, mergedTombstoneBody)
+	}
 	return false, d.deleteRecord(entry)
 }
 

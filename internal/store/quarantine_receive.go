@@ -317,7 +317,7 @@ func (h *Handle) receiveRecord(batch *MergeBatch, incoming *Incoming) MergeResul
 			return err
 		}
 		record.ID = alignRecordID(id, d.partitioning.findShard(record.DocumentID))
-		record.SourceID, record.IsRefused, record.AwaitsDocument = incoming.ID, !d.forwardsRecords(), false
+		record.SourceID, record.IsRefused, record.AwaitsDocument, record.WasCovered = incoming.ID, !d.forwardsRecords(), false, false
 		if record.Senders, err = h.appendSender(record.Senders); err != nil {
 			return err
 		}
@@ -326,7 +326,12 @@ func (h *Handle) receiveRecord(batch *MergeBatch, incoming *Incoming) MergeResul
 			if !isVerdict(refusal) {
 				return refusal
 			}
+			// The answer must not depend on push, because a sender can repeat the id of a record with other content.
+			if isMerged, err := d.hasMergedTombstone(record.ID); isMerged || err != nil {
+				return err
+			}
 			record.setVerdict(refusal, push)
+			record.WasCovered = d.coversPush(record.DocumentID, push)
 		}
 		return h.holdPush(&record, push)
 	})
