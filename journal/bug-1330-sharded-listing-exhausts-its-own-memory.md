@@ -4,8 +4,13 @@
 
 **Cause.** The forwarding hub holds one whole row of each shard, and reserves five times its size. Each shard's response has its own reservation, so the parts of one request refuse each other at 256 MiB.
 
-**Fix, in part.** `export` continues with single documents after that refusal, as it does after an aborted response.
+**Fix.** A request holds one row of over 48 KiB at a time. The router stops reading such a row, sorts it by its first member, and reads the rest when it is due. It then replaces the decoder, whose buffer never shrinks, and releases the reservation. The readers of a feed take turns.
+`export` also continues with single documents if a hub lacks memory.
 
-**Open.** The listings still fail. Counting the parts as one request would let it hold the largest row of every shard, which can be gigabytes. The router has to merge by id and stream each row instead.
+Counting the parts as one request was rejected: it would hold the largest row of every shard, which can be gigabytes.
 
-**Tests.** `TestExportRequestsSingleDocumentsFromAHubThatLacksMemory`; `TestShardedHubListsLargeAttachments` is expected to fail, and is skipped under the race detector.
+**Cost.** The first 48 KiB of a large row are parsed again, and large rows of different shards are read in turn. Neither was timed.
+
+**Lead, not reproduced.** The hub's own replicas still reserve separately, for a sort or for the bodies of many leaves.
+
+**Tests.** `TestMergeRowsHoldsOneLargeRow` and its neighbors use the smallest budget. `TestShardedHubListsLargeAttachments` has the real one, and is skipped under the race detector. `TestExportRequestsSingleDocumentsFromAHubThatLacksMemory`.

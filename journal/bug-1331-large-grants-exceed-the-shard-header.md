@@ -4,6 +4,10 @@
 
 **Cause.** The grants travel in base64 in the header `X-Coppice-Shard-Scope`, and a hub accepts 256 KiB of headers. That leaves about 190 KiB.
 
-**Open.** Compression or a higher limit only moves the bound, because groups unite grants of any size. The replica would have to resolve the caller's name itself, and then needs the same records as the forwarding hub.
+**Fix.** A scope of over 64 KiB precedes the body, and the header has its length. Compression or a higher limit would only move the bound, because groups unite grants of any size. A replica that resolved the caller's name itself would need the same records as the forwarding hub.
 
-**Test.** `TestShardedHubServesTheLargestGrants` is expected to fail.
+On real processes, such a caller also wrote with gzip, copied documents, and followed a feed for 70 s.
+
+**Cost.** A proxy between hubs must pass the body of such a caller's `GET`.
+
+**Test.** `TestShardedHubServesTheLargestGrants`.

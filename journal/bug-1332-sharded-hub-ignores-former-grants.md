@@ -7,3 +7,5 @@
 **Fix.** It compares the rights.
 
 **Test.** `TestFormerGrantsApplyToAForwardedAccess`.
+
+Another model read the fix, and found no fault.

@@ -7,3 +7,6 @@
 **Fix.** The hub reads that record again, and stores the same signed statement beside the one that has arrived. The result equals that of a sync just after the call.
 
 **Test.** `TestCommitStoresAStatementBesideOneThatArrivesAfterItsRead`.
+
+Another model replaced and revoked one credential 150 times on each of two sharded hubs at once. No call failed, the hubs agreed, and the last 12 tokens were refused.
+A lead from reading, not reproduced: if a record has two leaves and a sync replaces the first, the tombstone of the second is stored one write before the statement that supersedes it. A crash between them would lose that leaf on this hub.

@@ -9,3 +9,5 @@
 **Cost.** If you revoke a channel's last reader and then issue it again, its servers download that channel again. A later, concurrent `group move` on another hub overrides the mark; repeat the revocation then.
 
 **Test.** `TestServerOfAGroupReadsNoChannelForARevokedTablet`.
+
+Another model revoked and reissued a tablet behind gateways, on the same hub and on the other, with the same channel and a new one. The gateway served each new token, and uploaded the edits from just before each revocation.

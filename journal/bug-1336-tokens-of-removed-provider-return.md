@@ -9,3 +9,5 @@
 **Cost.** Users sign in again after a provider was removed and set again.
 
 **Test.** `TestTokensOfARemovedProviderStayRevokedWhenItIsSetAgain`.
+
+Another model read the fix, and found no fault.

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -180,9 +181,12 @@ func (e *exchange) assumeScope(router *shardrouter.Router) (isAnswered bool, _ e
 	if !e.isForwardedByHub() {
 		return true, newError(http.StatusForbidden, "forbidden", "Only a hub may forward a request.")
 	}
-	scope, err := shardrouter.ParseScope(e.request)
+	hadBody := e.request.ContentLength != 0
+	scope, err := shardrouter.ReadScope(e.request, &deadlineReader{body: &e.requestBody})
 	if err != nil {
 		return true, err
+	} else if hadBody && e.request.ContentLength == 0 {
+		e.setReadDeadline(time.Time{}) // No handler reads on to the end of the body, which would clear it.
 	}
 	target := shard.Shard{Index: scope.ShardIndex, Count: router.Map.Count}
 	if target.Index < 0 || target.Index >= target.Count || !router.IsLocal(target) && !scope.IsCheckpointCopy {

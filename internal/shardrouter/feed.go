@@ -3,13 +3,13 @@ package shardrouter
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/url"
 	"slices"
 	"sync"
 
 	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/portmere/coppice/internal/feedposition"
 	"github.com/portmere/coppice/internal/shard"
@@ -30,6 +30,8 @@ type Feed struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	readers sync.WaitGroup
+	// largeRowSlot is a semaphore for the one reader that holds a large row.
+	largeRowSlot chan struct{}
 }
 
 type shardFeed struct {
@@ -53,7 +55,7 @@ type FeedEvent struct {
 
 // OpenFeed returns a Feed at since, which may be "now". The caller must close it.
 func (r *Router) OpenFeed(ctx context.Context, request Request, since string) (*Feed, error) {
-	f := &Feed{router: r, request: request, shards: make([]shardFeed, r.Map.Count), Events: make(chan FeedEvent)}
+	f := &Feed{router: r, request: request, shards: make([]shardFeed, r.Map.Count), Events: make(chan FeedEvent), largeRowSlot: make(chan struct{}, 1)}
 	f.tokens = slices.Repeat([]string{since}, r.Map.Count)
 	var err error
 	if since != "now" {
@@ -154,21 +156,36 @@ func (f *Feed) readPage(shardIndex int, response *Response, err error) {
 
 func (f *Feed) readRows(shardIndex int, response *Response) error {
 	release := make(chan struct{}, 1)
-	for err := response.BeginRows("results"); ; {
-		var row jsontext.Value
-		if err == nil {
-			row, err = response.ReadRow()
-		}
-		if row == nil {
-			return err
-		}
-		token := FindMember(row, "seq") // the first member
-		event := FeedEvent{shardIndex: shardIndex, Row: row[len(`{"seq":,"id":`)+len(token) : len(row)-1], release: release}
-		if err := json.Unmarshal(token, &event.token); err != nil || !f.sendEvent(event) {
-			return cmp.Or(err, f.ctx.Err())
-		}
-		<-release
+	err := response.BeginRows("results")
+	for err == nil && !response.isEnded {
+		err = f.deliverRow(shardIndex, response, release)
 	}
+	return err
+}
+
+// deliverRow passes the next row of response, if it has one, to Events, and waits for release.
+func (f *Feed) deliverRow(shardIndex int, response *Response, release chan struct{}) error {
+	row, err := response.peekRow()
+	if errors.Is(err, errLargeRow) {
+		select {
+		case f.largeRowSlot <- struct{}{}:
+		case <-f.ctx.Done():
+			return f.ctx.Err()
+		}
+		defer func() { <-f.largeRowSlot }()
+		row, err = response.completeRow()
+	}
+	if row == nil {
+		return err
+	}
+	defer response.releaseRow()
+	token := FindMember(row, "seq") // the first member
+	event := FeedEvent{shardIndex: shardIndex, Row: row[len(`{"seq":,"id":`)+len(token) : len(row)-1], release: release}
+	if err := json.Unmarshal(token, &event.token); err != nil || !f.sendEvent(event) {
+		return cmp.Or(err, f.ctx.Err())
+	}
+	<-release
+	return nil
 }
 
 // Take advances the position past event. If that is a row, it then calls visit.

@@ -5,7 +5,6 @@ package shardrouter
 import (
 	"cmp"
 	"context"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"net/http"
@@ -16,9 +15,6 @@ import (
 	"github.com/portmere/coppice/internal/shard"
 	"github.com/portmere/coppice/internal/store"
 )
-
-// scopeHeader holds the Scope of a forwarded request, which carries the forwarding hub's credential.
-const scopeHeader = "X-Coppice-Shard-Scope"
 
 // ErrShardUnavailable reports that the replica of a shard in this hub's region gave no answer for it. A write may have been applied.
 var ErrShardUnavailable = errors.New("shard unavailable")
@@ -68,21 +64,6 @@ func (r *Router) findReplica(s shard.Shard) shard.Hub { return r.Map.ListReplica
 // IsLocal reports whether this hub answers for s itself.
 func (r *Router) IsLocal(s shard.Shard) bool { return r.findReplica(s).Name == r.Name }
 
-// IsForwarded reports whether request claims to come from a Router.
-func IsForwarded(request *http.Request) bool { return request.Header.Get(scopeHeader) != "" }
-
-// ParseScope returns the Scope of a request that IsForwarded. Only a hub may be believed.
-func ParseScope(request *http.Request) (scope Scope, err error) {
-	encoded, err := base64.RawURLEncoding.DecodeString(request.Header.Get(scopeHeader))
-	if err == nil {
-		err = json.Unmarshal(encoded, &scope, json.RejectUnknownMembers(true))
-	}
-	if err != nil {
-		return scope, fmt.Errorf("%w: header %s: %w", store.ErrInvalidArgument, scopeHeader, err)
-	}
-	return scope, nil
-}
-
 func newUnavailableError(replica shard.Hub, s shard.Shard, cause error) error {
 	return fmt.Errorf("%w: hub %q gave no answer for %v: %w", ErrShardUnavailable, replica.Name, s, cause)
 }
@@ -97,7 +78,7 @@ func (r *Router) roundTrip(request *http.Request, replica shard.Hub, s shard.Sha
 	}
 	ctx, cancel := context.WithCancelCause(request.Context())
 	request = request.WithContext(ctx)
-	request.Header.Set(scopeHeader, base64.RawURLEncoding.EncodeToString(encodedScope))
+	attachScope(request, encodedScope)
 	if replica.Name == r.Name {
 		response, err = serveInProcess(r.ServeLocally, request)
 	} else {
@@ -122,7 +103,8 @@ func (r *Router) Forward(writer http.ResponseWriter, request *http.Request, s sh
 	proxy := httputil.ReverseProxy{
 		Rewrite: func(forwarded *httputil.ProxyRequest) {
 			forwarded.Out.URL.RawQuery = request.URL.RawQuery // ReverseProxy removes the parameters that net/url cannot parse.
-			for _, name := range []string{"Authorization", "Cookie", "Origin"} {
+			// This hub answers Expect itself. ReverseProxy would pass a replica's 100 to writer, which takes its first status as final.
+			for _, name := range []string{"Authorization", "Cookie", "Expect", "Origin"} {
 				forwarded.Out.Header.Del(name)
 			}
 		},

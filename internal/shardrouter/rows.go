@@ -14,8 +14,16 @@ import (
 	"github.com/portmere/coppice/internal/document"
 )
 
-// decoderGrowthFactor bounds the buffers of a jsontext.Decoder relative to its longest value.
-const decoderGrowthFactor = 5
+const (
+	// decoderGrowthFactor bounds the buffers of a jsontext.Decoder relative to its longest value.
+	decoderGrowthFactor = 5
+	// largeRowBytes is the input after which peekRow stops. A request holds only one larger row at a time, whatever the number of shards.
+	largeRowBytes = 48 << 10
+	// maxReadBytes bounds what the decoder reads past the end of a row.
+	maxReadBytes = 64 << 10
+)
+
+var errLargeRow = errors.New("the row exceeds largeRowBytes")
 
 // A Response is the successful answer of one replica. A listing is read a row at a time.
 type Response struct {
@@ -29,12 +37,18 @@ type Response struct {
 	// rowBytes counts the input since the last row.
 	rowBytes          int64
 	isObject, isEnded bool
+	// isPeeking is set during peekRow, and hasLargeRow from the end of a large row until releaseRow.
+	isPeeking, hasLargeRow bool
 }
 
 func newResponse(response *http.Response, reservation Reservation) *Response {
 	r := &Response{Response: response, source: response.Body, Members: map[string]jsontext.Value{}, reservation: reservation}
-	r.decoder = jsontext.NewDecoder(readerFunc(r.readBody), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+	r.decoder = newDecoder(readerFunc(r.readBody))
 	return r
+}
+
+func newDecoder(source io.Reader) *jsontext.Decoder {
+	return jsontext.NewDecoder(source, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
 }
 
 type readerFunc func([]byte) (int, error)
@@ -42,10 +56,13 @@ type readerFunc func([]byte) (int, error)
 func (read readerFunc) Read(buffer []byte) (int, error) { return read(buffer) }
 
 func (r *Response) readBody(buffer []byte) (int, error) {
+	if r.isPeeking && r.rowBytes >= largeRowBytes {
+		return 0, errLargeRow
+	}
 	if err := r.reservation.Reserve(decoderGrowthFactor * r.rowBytes); err != nil {
 		return 0, err
 	}
-	length, err := r.source.Read(buffer)
+	length, err := r.source.Read(buffer[:min(len(buffer), maxReadBytes)])
 	r.rowBytes += int64(length)
 	return length, err
 }
@@ -110,13 +127,59 @@ func (r *Response) readMembers(arrayName string) error {
 
 // ReadRow returns the next row, which is valid until the next call, or nil after the last.
 func (r *Response) ReadRow() (row jsontext.Value, err error) {
+	if row, err = r.peekRow(); errors.Is(err, errLargeRow) {
+		return r.completeRow()
+	}
+	return row, err
+}
+
+// peekRow is ReadRow, but returns errLargeRow for a large row, which completeRow then reads. The decoder resumes after a read error.
+func (r *Response) peekRow() (jsontext.Value, error) {
+	r.releaseRow()
+	r.rowBytes, r.isPeeking = 0, true
+	defer func() { r.isPeeking = false }()
+	return r.completeRow()
+}
+
+// peekFirstMember follows errLargeRow. It returns an object with only the row's first member, or nil if that is large too.
+func (r *Response) peekFirstMember() jsontext.Value {
+	prefix := bytes.TrimLeft(r.decoder.UnreadBuffer(), ", \r\n")
+	decoder := newDecoder(bytes.NewReader(prefix))
+	_, err := decoder.ReadToken()
+	if cmp.Or(err, decoder.SkipValue(), decoder.SkipValue()) != nil {
+		return nil
+	}
+	return append(bytes.Clone(prefix[:decoder.InputOffset()]), '}')
+}
+
+// releaseRow frees the memory of a large row that has been read. A decoder never shrinks its buffer, so a new one takes over after an element of an array.
+func (r *Response) releaseRow() {
+	if !r.hasLargeRow {
+		return
+	}
+	prefix := "[{}"
+	if r.isObject {
+		prefix = `{"":[{}`
+	}
+	r.source = io.MultiReader(bytes.NewReader(append([]byte(prefix), r.decoder.UnreadBuffer()...)), r.source)
+	r.decoder, r.rowBytes, r.hasLargeRow = newDecoder(readerFunc(r.readBody)), 0, false
+	r.reservation.Release()
+	for r.decoder.InputOffset() < int64(len(prefix)) {
+		_, _ = r.decoder.ReadToken() // prefix is valid, in memory, and needs no reservation.
+	}
+}
+
+// completeRow reads the next row from its start, part of which the decoder may hold already.
+func (r *Response) completeRow() (row jsontext.Value, err error) {
 	if r.isEnded {
 		return nil, nil
 	}
-	if r.rowBytes = 0; r.decoder.PeekKind() != ']' {
+	if r.decoder.PeekKind() != ']' {
 		row, err = r.decoder.ReadValue()
+		r.hasLargeRow = !r.isPeeking && err == nil
 		return row, wrapDecodeError(err)
 	}
+	r.isPeeking = false
 	if _, err = r.decoder.ReadToken(); err == nil && r.isObject {
 		err = r.readMembers("")
 	}
@@ -181,12 +244,19 @@ type Window struct {
 	IsDescending bool
 }
 
-// MergeRows visits the rows in window of responses that are each sorted by the result of parseKey.
+// MergeRows visits the rows in window of responses that are each sorted by the result of parseKey, which needs only a row's first member.
 // hasMore tells that a response has a further row. Neither row nor key outlives visit.
 func (responses Responses) MergeRows(window Window, parseKey func(jsontext.Value) ([]byte, error), visit func(row jsontext.Value, key []byte) error) (hasMore bool, err error) {
 	rows, keys := make([]jsontext.Value, len(responses)), make([][]byte, len(responses))
+	isPartial := make([]bool, len(responses))
 	advance := func(index int) (err error) {
-		if rows[index], err = responses[index].ReadRow(); rows[index] != nil {
+		if rows[index], err = responses[index].peekRow(); errors.Is(err, errLargeRow) {
+			rows[index], err = responses[index].peekFirstMember(), nil
+			if isPartial[index] = rows[index] != nil; !isPartial[index] {
+				rows[index], err = responses[index].completeRow()
+			}
+		}
+		if rows[index] != nil {
 			keys[index], err = parseKey(rows[index])
 		}
 		return err
@@ -206,10 +276,17 @@ func (responses Responses) MergeRows(window Window, parseKey func(jsontext.Value
 		if first < 0 || count-window.Skip >= window.Limit {
 			return first >= 0, nil
 		}
-		if count >= window.Skip {
+		if isPartial[first] {
+			isPartial[first] = false
+			rows[first], err = responses[first].completeRow()
+		}
+		if err == nil && count >= window.Skip {
 			err = visit(rows[first], keys[first])
 		}
-		if err := cmp.Or(err, advance(first)); err != nil {
+		if err == nil {
+			err = advance(first)
+		}
+		if err != nil {
 			return false, err
 		}
 	}
@@ -228,6 +305,7 @@ func (responses Responses) InterleaveRows(shardIndexes []int, visit func(row jso
 		if err := visit(row); err != nil {
 			return err
 		}
+		responses[index].releaseRow()
 	}
 	for _, response := range responses {
 		if response != nil {
