@@ -20,3 +20,5 @@ Waiting for every deletion was rejected, since each slow one would delay writes.
 **Test.** `TestWritesWaitForAStalledDeletion`.
 
 **Cost.** Past that limit, writes wait for the disk to delete. Throughput was not measured.
+
+The same figures came back with this fix in place. [Bug 1172](bug-1172-level-zero-never-compacts.md) has their cause.

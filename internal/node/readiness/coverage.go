@@ -70,6 +70,15 @@ func (m *Machine) hasUntriedServer(s *source) bool {
 	return mayLackOwnWrites && m.config.Role != RoleHub && s.serverCount > 1 && !s.hasTriedEveryServer
 }
 
+// isStillAwaited is false for a peer that has delivered and then stopped, if nothing suggests that the database
+// lacks documents. After a restart, hasPulledEverySource would excuse that peer too.
+func (m *Machine) isStillAwaited(name string) bool {
+	return m.phase != phaseChecking || m.isCopy || !m.expiredTimers[TimerRetry] || !m.hasSource(func(s *source) bool {
+		_, hasDelivered := s.coverages[name]
+		return hasDelivered && !s.round.sawSession && !s.previousRound.sawSession
+	})
+}
+
 // isCaughtUp requires every source to have delivered or failed, and then either a complete server
 // or the data of every hub.
 func (m *Machine) isCaughtUp() bool {
@@ -83,6 +92,6 @@ func (m *Machine) isCaughtUp() bool {
 	if m.hasContact(contactUnknown) || m.hasContact(contactEstablished) {
 		return false
 	}
-	hasEveryHub := m.hasPulledEverySource() && len(m.computeCoverage().Awaited) == 0
+	hasEveryHub := m.hasPulledEverySource() && !slices.ContainsFunc(m.computeCoverage().Awaited, m.isStillAwaited)
 	return m.hasCompleteSource() || hasEveryHub && (len(m.sources) == 0 || m.hasSource((*source).isIncomplete))
 }

@@ -82,6 +82,9 @@ func (t Tuning) tuneForLargeStore(options *pebble.Options) {
 	options.Experimental.CompactionDebtConcurrency = 4 * t.MemtableBytes
 }
 
+// maxSmallLevelZeroTables is about what the flushes write before their depth starts a compaction.
+const maxSmallLevelZeroTables = 20
+
 // tuneForSmallStore suits a few megabytes of records: a catch-up reads a block
 // for each record, and usually ends before a flush starts. See journal/write-path.md.
 func tuneForSmallStore(options *pebble.Options) {
@@ -98,6 +101,8 @@ func tuneForSmallStore(options *pebble.Options) {
 		options.TargetFileSizes[index] = options.TargetFileSizes[0]
 	}
 	options.LBaseMaxBytes, options.FlushSplitBytes = 64<<20, options.TargetFileSizes[0]/2
+	// Records are keyed by sequence, so their tables barely overlap, and may never reach L0CompactionThreshold.
+	options.L0CompactionFileThreshold = maxSmallLevelZeroTables
 }
 
 // pebbleLogger sends Pebble's output to a slog.Logger.
