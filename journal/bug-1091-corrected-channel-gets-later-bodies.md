@@ -18,3 +18,5 @@ Accepting it would let a former holder read the new crew's edits. Quarantining i
 **Tests.** `TestHubDoesNotAssignLaterBodiesToACorrectedChannel`, and the scenario `tablet_corrects_its_move_beside_a_concurrent_edit`.
 The model's secrecy check exempted every body that follows a correction. It now exempts only the readers of a move that a hub has made current from a push without its correction.
 Without the fix it fails at seed 8 of the workload `unserved partition narrow rollback`. With it, 1,500 histories of each of the four `unserved` workloads pass.
+
+A tester model uploaded 140 histories of moves through a hub and four kinds of depot, on separate processes. Each ended in its last channel, and the corrected channel's crew read none. Before the fix, 20 were wrong.

@@ -36,3 +36,6 @@ It still moves once in a pass. With repeated moves, a tablet that the other hub 
 
 **Tests.** `TestQueuedTabletsReturnToAHubThatHasRestarted`, `TestOverdueTabletsMoveAfterTheirFirstPage` and `TestResumedCatchUpsStayInTheQueueUntilTheyAreOverdue`.
 The last replaces a test that required resumed sessions to stay for 30 s beside an idle hub.
+
+A tester model ran 24 tablets against a throttled hub, and restarted its peer after about 10 s. The last sync ended after 20 s instead of 65 s, in one run of each.
+That hub may have counted as slow, so the run shows the client's change, and not that of `selectExcess`.

@@ -17,3 +17,5 @@ Ignoring the foreign record instead was rejected on paper: the new edits that th
 **Cost.** A report in each acknowledgement from a foreign depot. With one of two hubs down, the refusal of an edit that the other has accepted stays until the tablet reaches a hub or its own depot.
 
 **Tests.** `TestFailoverToACutOffForeignDepotKeepsARefusal` and `TestRefusalEndsWhenTheHubsConfirmAForeignDepotsUpload`. [Bug 1130](bug-1130-foreign-depot-hides-a-refusal.md) is the case in which the refusing depot is still reachable.
+
+A tester model restarted the depot and the tablet, and added a second foreign depot, with one hub and with two. The refusals stayed until their release.

@@ -30,3 +30,5 @@ for a document of which it has that sender's record, so a cut-off depot does not
 but every restart of the hub would then make all their documents pending.
 
 **Tests.** `TestLostEditsReturnThroughADepotThatHasAcknowledgedThem` and `TestRetainedEditsAreRepeatedOnceAtACutOffDepot`. `TestLostEditsOfAnOldTabletReturnThroughADepot` is expected to fail.
+
+A tester model restored the hub in four variants, on separate processes, and no edit was lost. A manual tablet returned none of 100 edits in its first sync with the depot, and all in its second.

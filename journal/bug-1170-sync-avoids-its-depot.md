@@ -11,3 +11,5 @@
 **Left.** A link knows a depot by its `Hello`. If the depot has been down ever since the link started, syncs use the hub until the continuous session fails back.
 
 **Test.** `TestSyncPrefersItsDepotToTheHubOfTheContinuousSession`.
+
+A tester model repeated it on separate processes. The sync used the returned depot, and took a hub within 0.5 s when that depot was paused.

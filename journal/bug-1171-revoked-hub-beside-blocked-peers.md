@@ -10,3 +10,5 @@ Over 500 traced runs did not repeat the failure. A test that brings one hub back
 **Fix.** A 503 counts as a rejection if the node's own, complete records have revoked its token.
 
 **Test.** `TestHubWithARevokedKeyIsBlockedBesideBlockedPeers`.
+
+A tester model replaced every token on separate processes, with an intact, an empty and a restored second hub, and also revoked the signing key. All servers served again once they had their new tokens.

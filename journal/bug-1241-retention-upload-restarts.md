@@ -11,3 +11,5 @@
 **Cost.** One more round trip for each file that the server lacks. The proof for a former channel is now written to disk, and freed like any unreferenced file.
 
 **Tests.** `TestUploadOfARetainedAttachmentSendsEachByteAtMostOnce` and `TestRetentionUploadContinuesAfterARestart`.
+
+A tester model ran such uploads on separate processes, to a gateway and to a hub with a bucket, and sent digests without content. It found [bug 1440](bug-1440-retention-upload-meets-its-predecessor.md).

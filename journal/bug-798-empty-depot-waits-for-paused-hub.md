@@ -9,3 +9,5 @@
 **Cost.** A hub that stays silent for 12 s counts as unreachable, so the depot can serve without the writes that only this hub has. They arrive later.
 
 **Test.** `TestEmptyDepotWaitsForOneTimeoutOfASilentHub`.
+
+A tester model paused each hub in turn, on separate processes. The empty depot served after 12.2 and 12.5 s.

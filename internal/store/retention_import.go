@@ -166,11 +166,7 @@ func (h *Handle) ImportRetentionPart(ctx context.Context, retention Retention, l
 	}
 	// The lease is not that of the document, whose merges would end it.
 	leaseID, attachment := string(retention.Key), revtree.Attachment{SHA256: key.sha, Length: length, RequiresProof: true}
-	upload, err := h.ResumeDownload(leaseID, attachment)
-	if busy, isBusy := errors.AsType[*blob.BusyError](err); isBusy {
-		busy.Holder.Interrupt() // The server may not have noticed yet that an earlier request has broken.
-		upload, err = h.ResumeDownload(leaseID, attachment)
-	}
+	upload, err := h.takeOverDownload(ctx, leaseID, attachment)
 	if err != nil {
 		return 0, err
 	}
@@ -194,6 +190,26 @@ func (h *Handle) ImportRetentionPart(ctx context.Context, retention Retention, l
 	}
 	defer h.ReleaseDownloads(leaseID)
 	return length, h.database.finishRetentionImport(ctx, retention, key)
+}
+
+// takeOverDownload is ResumeDownload, and interrupts the request that holds the partial file, whose connection may have broken unnoticed.
+// A holder ignores that while it opens or commits the file.
+func (h *Handle) takeOverDownload(ctx context.Context, id string, attachment revtree.Attachment) (*blob.Upload, error) {
+	const retryDelay = 100 * time.Millisecond
+	for {
+		upload, err := h.ResumeDownload(id, attachment)
+		busy, isBusy := errors.AsType[*blob.BusyError](err)
+		if !isBusy {
+			return upload, err
+		}
+		busy.Holder.Interrupt()
+		select {
+		case <-busy.Holder.Released():
+		case <-time.After(retryDelay):
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
 }
 
 func (h *Handle) checkRetentionImport(retention Retention) (retentionKey, error) {

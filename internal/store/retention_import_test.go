@@ -102,6 +102,26 @@ func TestRetentionUploadContinuesAfterARestart(t *testing.T) {
 	}
 }
 
+// Bug 1440.
+func TestRetentionUploadWaitsForARequestThatCannotBeInterruptedYet(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
+		const content = "pixels"
+		photo := revtree.Attachment{SHA256: sha256.Sum256([]byte(content)), Length: int64(len(content)), RequiresProof: true}
+		f := newFixture(t)
+		f.put("own", "text", "crew")
+		retention := buildRetention(photo, "own", "")
+		depot := f.db.WithAccess(Access{Name: "depot", Read: []string{"crew"}, Write: []string{"crew"}, Tier: TierDepot})
+		holder, err := depot.ResumeDownload(string(retention.Key), photo)
+		require.NoError(t, err)
+		defer holder.Close()
+		time.AfterFunc(time.Second, func() { holder.AllowInterrupt(func() {}) })
+
+		sentBytes, err := depot.ImportRetentionPart(t.Context(), retention, photo.Length, 0, strings.NewReader(content))
+		require.NoError(t, err)
+		requireEqual(t, "sent bytes", sentBytes, photo.Length)
+	})
+}
+
 func TestMatchExtendsARetentionWithoutAnUpload(t *testing.T) {
 	bubbletest.Run(t, func(t *testing.T) {
 		server, _, retained := openRetainingServer(t, ProfileServer)
