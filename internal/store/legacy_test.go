@@ -37,7 +37,9 @@ func buildLegacyAlteration(numbers map[string]uint64) func(*revtree.State) {
 func (f *fixture) requireAssignment(expectedNumber uint64, expectedChannels ...string) {
 	f.t.Helper()
 	require.NoError(f.t, f.View("a", func(d *Document) error {
-		for name, state := range map[string]routing.State{"stored": d.State.Routing(), "derived": legacy.DeriveRouting(legacy.DescribeState(d.State), nil, false)} {
+		states := map[string]routing.State{"stored": d.State.Routing(), "derived": legacy.DeriveRouting(legacy.DescribeState(d.State), nil, false)}
+		for _, name := range []string{"stored", "derived"} { // An expected failure names the first message.
+			state := states[name]
 			requireEqual(f.t, name+" number", state.Current().Number, expectedNumber)
 			requireEqual(f.t, name+" channels", state.Channels(), expectedChannels)
 		}
