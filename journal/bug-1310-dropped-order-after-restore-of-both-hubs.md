@@ -1,6 +1,6 @@
 # Bug 1310: a tablet lacks an order after a restore of both hubs
 
-Open. A tester model found it with a random test of roaming tablets on separate processes, and reduced it to `1310_dropped_order_after_restore.py`.
+Fixed. A tester model found it with a random test of roaming tablets on separate processes, and reduced it to `1310_dropped_order_after_restore.py`.
 
 ## How it shows
 
@@ -17,18 +17,42 @@ It passes if the tablet returns to that server, and if only one hub loses a move
 
 The tablet's checkpoint with the second server precedes the backup, so it is still valid, and is past the order.
 With one hub, the tablet [offers its removals to its other upstreams](residency.md#a-removal-that-a-restore-undoes), which then repeat the state.
-`selectDigest` does that only for `IsRemovedBySingleCopy`.
+`selectDigest` did that only for `IsRemovedBySingleCopy`.
 
-## Options
+## Fix
 
-None was built.
+A subscriber offers the removals that two hubs have confirmed too, once to each other upstream, with `ReplicatedRemovalDigest`. That digest tells the server that there is no state to request.
+A hub that holds the document in the subscribed channels repeats it in its feed, and requests the offer. The client then requests the state, so the same sync returns it.
+A depot first asks its own upstream, as with one hub, so a stale depot does not undo a valid drop.
+A client without a checkpoint on that server sends no such offers, because its pull covers every state. So the first contact does not grow with the tablet's age.
 
-| Option | Objection |
+| Other option | Objection |
 |---|---|
-| Offer every removal | A server requests each such offer, so a roaming tablet's catch-up pays a round trip for any reassigned order. A lagging hub would write each of them again, for all subscribers |
+| Offer every removal with digest 0 | A server requests each such offer, so a roaming tablet's catch-up pays a round trip for any reassigned order |
 | A restored hub accepts no checkpoint | The depot that never saw the move still accepts its own |
-| Hubs that were old together announce that, through the depots too. A subscriber then offers its eviction markers once to each upstream | Probably right, and free otherwise. It needs a stored marker on each node and a field of `Hello` |
+| Hubs that were old together announce that, through the depots too | It needs a stored marker on each node and a field of `Hello`, and hubs that detect the restore |
 
-## Test
+A first version recognized the hub's request by its index in the page. It never matched the request in the test, so the client now decides by the removal that it reads.
+The digest was 1 at first, which several tests use for an arbitrary state.
 
-`TestRestoreOfBothHubsReturnsADocumentThatWasDroppedElsewhere` is expected to fail.
+## Cost
+
+One run before and 50 after of `TestReplicatedRemovalsCostNoRoundTripAtAnotherUpstream`, with 50 reassigned orders. Every sync takes two round trips, before and after.
+
+| Bytes of a sync | Before | After |
+|---|---|---|
+| The catch-up that drops them | 3,596 | 3,586 to 3,732 |
+| The next one, with the same hub | 461 | 461 |
+| The first one with the other hub | 478 | 1,447 to 1,457 |
+| The next one | 472 | 472 to 482 |
+
+## What remains
+
+- Through a depot that never saw the move, the order returns once that depot's upstream has answered. A one-shot sync can end before that, and report `caught_up`.
+- A tablet before 0.6.0 sends no such offers.
+- A hub that alone has lost the move, and serves without its peer, returns the order until it has caught up. It already did that for a tablet whose checkpoint the restore had voided.
+
+## Tests
+
+`TestRestoreOfBothHubsReturnsADocumentThatWasDroppedElsewhere` and `TestRestoreOfBothHubsReturnsADocumentThroughADepotThatMissedTheMove` fail without the fix.
+The script passes on separate processes, and 2,000 new seeds of the simulation, from 146000001, pass.

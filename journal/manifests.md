@@ -37,7 +37,7 @@ Ranks lie below every local sequence, and only a generation selects them. For a 
 
 - With a position, it looks up eight states that the `Proposal` samples from the tablet's latest 2% to 70%. If it would push one of them, the position is stale. That needs no knowledge of why, so
   it also covers an old checkpoint, and the old hints that a quiet depot passes on. A server before 0.6.0 refuses a longer `Proposal`, so the samples travel as the unused cursors of a hint.
-- Without a position, it names one of its latest states. A tablet that holds it has missed little, and sends range digests as before.
+- Without a position, it names [several of its latest states](bug-1314-backfill-hides-missed-states.md). A tablet that holds them has missed little, and sends range digests as before.
 
 **A wrong guess.** The first version always sent a manifest when it had no position. With 3 of 3,000 documents changed, that took 12.5 KB instead of 5.1.
 

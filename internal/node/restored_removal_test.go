@@ -8,7 +8,6 @@ import (
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -36,7 +35,6 @@ func TestRestoreReturnsADocumentThatWasReassignedDuringASync(t *testing.T) {
 }
 
 func TestRestoreOfBothHubsReturnsADocumentThatWasDroppedElsewhere(t *testing.T) {
-	knownbug.ExpectFailure(t, 1310, `tablet holds generations [] of "order", expected [1]`)
 	runWithTwoHubs(t, func(t *testing.T, f *fleet, hub1, hub2 *member) {
 		tablet := f.addTablet("tablet", "crew", "hub-1", "hub-2")
 		hub1.edit("order", "crew")
@@ -57,6 +55,59 @@ func TestRestoreOfBothHubsReturnsADocumentThatWasDroppedElsewhere(t *testing.T) 
 		waitUntilQuiescent()
 		tablet.sync()
 		tablet.requireGenerations("order", 1)
+	})
+}
+
+func TestRestoreOfBothHubsReturnsADocumentThroughADepotThatMissedTheMove(t *testing.T) {
+	runWithTwoHubs(t, func(t *testing.T, f *fleet, hub1, hub2 *member) {
+		depotLink := node.Link{Database: databaseName, Upstreams: buildURLs("hub-1"), Channels: []string{"crew"}}
+		depot := f.add("depot", node.RoleDepot, depotLink)
+		tablet := f.addTablet("tablet", "crew", "depot", "hub-1")
+		hub1.edit("order", "crew")
+		waitUntilQuiescent()
+		tablet.sync()
+		waitUntilQuiescent()
+		backup1, backup2 := hub1.backUpToDisk(), hub2.backUpToDisk()
+		depot.stop()
+		hub1.edit("order", "other")
+		waitUntilQuiescent()
+		tablet.sync()
+		tablet.requireDocumentCount(0)
+
+		hub2.stop()
+		hub1.restartFrom(backup1)
+		hub2.restartFrom(backup2)
+		depot.restartFrom(depot.disk, depotLink)
+		waitUntilQuiescent()
+		tablet.setUpstream("depot")
+		tablet.sync() // The depot asks its hub before it repeats the state.
+		waitUntilQuiescent()
+		tablet.sync()
+		tablet.requireGenerations("order", 1)
+	})
+}
+
+func TestReplicatedRemovalsCostNoRoundTripAtAnotherUpstream(t *testing.T) {
+	const orderCount, removedCount = 100, 50
+	runResumeTest(t, func(f *resumeFixture) {
+		require.NoError(f.t, f.hub.SetLink(node.Link{Database: databaseName, Peers: buildURLs("second")}))
+		f.add("second", node.RoleHub, node.Link{Peers: buildURLs("hub")})
+		f.createFirstOrders(orderCount)
+		time.Sleep(time.Minute)
+		for _, upstream := range []string{"second", "hub"} {
+			f.tablet.setUpstream(upstream)
+			f.tablet.sync()
+		}
+		for index := range removedCount {
+			f.hub.edit(formatOrderID(index), "other")
+		}
+		time.Sleep(time.Minute)
+		f.requireCatchUpCost(2, 100*removedCount)
+		f.tablet.requireDocumentCount(orderCount - removedCount + 1)
+		f.requireCatchUpCost(2, 700)
+		f.tablet.setUpstream("second")
+		f.requireCatchUpCost(2, 700+25*removedCount)
+		f.requireCatchUpCost(2, 700)
 	})
 }
 

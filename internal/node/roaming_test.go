@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -44,13 +45,6 @@ func (h *roamingHistory) replaceSecond() {
 	h.second.stop()
 	h.second = h.add("second", node.RoleHub, node.Link{Peers: buildURLs("hub")})
 	time.Sleep(time.Minute)
-}
-
-// writeLatestStates ends the feed of a new server with states that the tablet has missed.
-// The concurrent merges of that server's first pull leave the others in any order (bug 1314).
-func (h *roamingHistory) writeLatestStates() {
-	h.editOrders(h.hub, "hub", 0, 3)
-	time.Sleep(5 * time.Second)
 }
 
 // measureRoaming returns the cost of the catch-up with the server that prepare returns.
@@ -109,7 +103,6 @@ func TestRoamingTabletKeepsItsDeltas(t *testing.T) {
 			h.tablet.sync()
 			h.writeMissedStates()
 			h.replaceSecond()
-			h.writeLatestStates()
 			return "second"
 		},
 		"hub replaced between the edits": func(h *roamingHistory) string {
@@ -125,7 +118,6 @@ func TestRoamingTabletKeepsItsDeltas(t *testing.T) {
 			h.replaceSecond()
 			h.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("second")})
 			time.Sleep(time.Minute)
-			h.writeLatestStates()
 			return "depot"
 		},
 		"depot that lagged": func(h *roamingHistory) string {
@@ -171,4 +163,25 @@ func TestLaggingDepotOfASingleHubSendsDeltas(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		f.requireConverged()
 	})
+}
+
+// The concurrent merges of a first pull can end the feed with old states. DisputeRemovals does that deterministically.
+func TestRoamingTabletKeepsItsDeltasIfTheFeedEndsWithHeldStates(t *testing.T) {
+	roundTripCount, byteCount := measureRoaming(t, func(h *roamingHistory) string {
+		h.writeHeldStates()
+		h.tablet.sync()
+		h.writeMissedStates()
+		var heldIDs []string
+		for index := roamingOrderCount - 20; index < roamingOrderCount; index++ {
+			heldIDs = append(heldIDs, formatOrderID(index))
+		}
+		h.replaceSecond()
+		_, err := h.second.getDatabase().WithAccess(store.FullAccess).DisputeRemovals(heldIDs, nil, true)
+		require.NoError(t, err)
+		time.Sleep(time.Minute)
+		return "second"
+	})
+	if maxByteCount := int64(roamingOrderCount * maxDeltaBytes); roundTripCount > 3.1 || byteCount > maxByteCount {
+		t.Errorf("the catch-up took %.2f round trips and %d bytes, expected at most 3 and %d", roundTripCount, byteCount, maxByteCount)
+	}
 }

@@ -133,7 +133,7 @@ func (m *Hello) transcode(c *codec) {
 	})
 	c.transcodeVarint(&m.DocumentCount)
 	const otherDiskBit = 1 << 33
-	manifestBits := uint64(m.RecentStateHash) << 1
+	var manifestBits uint64
 	if m.HasSeenOtherDisk {
 		manifestBits |= otherDiskBit
 	}
@@ -146,7 +146,7 @@ func (m *Hello) transcode(c *codec) {
 	bits = c.transcodeBits(bits, &m.Sends, &m.Receives, &m.Continuous, &m.Peer, &m.Subscribed, &m.RolledBack, &m.Resumed, &hasCoverage, &m.SendsRequested, &m.AcceptsProposal, &m.HasChannelDigest, &m.HasOnDemandNodes, &m.HasCaughtUp, &m.KeepsHistory)
 	if c.decoding {
 		m.Capabilities, m.SessionNumber = Capabilities(bits%needsWholeIDsBit>>capabilityShift), uint32(bits>>sessionNumberShift)
-		m.NeedsWholeIDs, m.RecentStateHash, m.HasSeenOtherDisk = bits&needsWholeIDsBit != 0, uint32(manifestBits>>1), manifestBits&otherDiskBit != 0
+		m.NeedsWholeIDs, m.HasSeenOtherDisk = bits&needsWholeIDsBit != 0, manifestBits&otherDiskBit != 0
 	}
 	c.transcodeChannels(&m.RequestedChannels)
 	c.transcodeChannels(&m.SentChannels)
@@ -157,8 +157,11 @@ func (m *Hello) transcode(c *codec) {
 	})
 	if hasCoverage && c.hasTrailer(len(m.UnrecoveredHashes) > 0) {
 		transcodeList(c, &m.UnrecoveredHashes, MaxUnrecoveredHashes, (*codec).transcodeFixed64)
-	} else if !hasCoverage && c.hasTrailer(m.Hint > 0) {
+	} else if !hasCoverage && c.hasTrailer(m.Hint > 0 || len(m.RecentStateHashes) > 0) {
 		c.transcodeVarint(&m.Hint)
+		if c.hasTrailer(len(m.RecentStateHashes) > 0) {
+			transcodeList(c, &m.RecentStateHashes, MaxRecentStates, transcodeStateHash)
+		}
 	}
 }
 

@@ -53,7 +53,7 @@ func buildSampleMessages() []Message {
 		&Subscribe{Push: &PushRequest{Base: 1, Hint: 2, Edits: []uint64{3, 4}, AcceptsReferences: true}},
 		&Proposal{Request: PushRequest{AcceptsReferences: true}, Positions: []ProposedPosition{{Source{1, 2, 3}, 4, []Cursor{{"crew-1", 4}}}}},
 		&Subscribe{Push: &PushRequest{Hint: 1}, Manifest: []ManifestEntry{{3, 1}, {1<<24 + 5, 700}, {1<<41 - 1, 2}}},
-		&Hello{Name: "hub-1", Epochs: []Epoch{{1, 1}}, RequestsManifest: true, RecentStateHash: 1<<32 - 1},
+		&Hello{Name: "hub-1", Epochs: []Epoch{{1, 1}}, RequestsManifest: true, RecentStateHashes: []uint32{1<<32 - 1, 7}},
 		&Hello{Name: "hub-1", Epochs: []Epoch{{1, 1}}, HasSeenOtherDisk: true},
 		&Attestations{Signed: [][]byte{body}},
 		&Heartbeat{IntervalSeconds: 20},

@@ -1,11 +1,15 @@
 package protocol
 
-import "slices"
+import (
+	"encoding/binary"
+	"slices"
+)
 
-// Limits of a manifest and of the samples of a Proposal.
+// Limits of a manifest, of the samples of a Proposal, and of Hello.RecentStateHashes.
 const (
 	MaxManifestEntries = 1 << 17
 	MaxSamples         = 8
+	MaxRecentStates    = 32
 )
 
 // ManifestVerbatimBits is the number of low bits of a ManifestEntry.Key that do not compress.
@@ -26,6 +30,15 @@ func transcodeManifest(c *codec, manifest *[]ManifestEntry) {
 			entry.Key = high<<ManifestVerbatimBits | uint64(low[0]) | uint64(low[1])<<8 | uint64(low[2])<<16
 		}
 	})
+}
+
+func transcodeStateHash(c *codec, hash *uint32) {
+	var encoded [4]byte
+	binary.LittleEndian.PutUint32(encoded[:], *hash)
+	c.transcodeArray(encoded[:])
+	if c.decoding {
+		*hash = binary.LittleEndian.Uint32(encoded[:])
+	}
 }
 
 // Sample is a state that a tablet holds, by which a server tests whether its position is recent. Hash covers its ID and digest.

@@ -54,8 +54,9 @@ type Hello struct {
 	Hint uint64
 	// RequestsManifest, from a server, tells that the Proposal's position precedes one of its samples.
 	RequestsManifest bool
-	// RecentStateHash, unless 0, identifies one of the latest states of a server for which a tablet has proposed no position.
-	RecentStateHash uint32
+	// RecentStateHashes, from a server without Coverage for which a tablet has proposed no position, identifies states
+	// that the tablet holds if it has missed few changes. It requires CapabilityVersion6.
+	RecentStateHashes []uint32
 	// HasChannelDigest tells that RequestedChannels holds, in hexadecimal, the SHA-256 of a Hello frame
 	// with the three lists. The peer may fetch that frame before it sends any other message.
 	HasChannelDigest bool
@@ -120,6 +121,10 @@ type Offer struct {
 	ID     string
 	Digest uint64
 }
+
+// ReplicatedRemovalDigest is the Offer.Digest of a document that a subscriber has dropped on the confirmation of two hubs.
+// It requires CapabilityVersion6. The subscriber has no state to send: a server requests it only to make the subscriber request the server's.
+const ReplicatedRemovalDigest uint64 = 1<<64 - 1
 
 // Offers is one page of the feed. Every page is answered by exactly one Request.
 type Offers struct {

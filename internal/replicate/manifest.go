@@ -81,18 +81,19 @@ func (c *checkpointer) needsManifest(ctx context.Context, request *protocol.Push
 		return false, nil
 	case peer.RequestsManifest:
 		return true, nil
-	case peer.RecentStateHash == 0, request.Hint > 0, hasPosition(c.cursors):
+	case len(peer.RecentStateHashes) == 0, request.Hint > 0, hasPosition(c.cursors):
 		return false, nil
 	}
-	lacksRecentState := true
+	lackedHashes := slices.Clone(peer.RecentStateHashes)
 	_, err := c.scanChannels(ctx, c.options.Handle, peer.SentChannels, func(entry *store.Entry) {
-		lacksRecentState = lacksRecentState && hashRecentState(entry) != peer.RecentStateHash
+		heldHash := hashRecentState(entry)
+		lackedHashes = slices.DeleteFunc(lackedHashes, func(hash uint32) bool { return hash == heldHash })
 	})
-	return lacksRecentState, err
+	return len(lackedHashes) > 0, err
 }
 
 func hashRecentState(entry *store.Entry) uint32 {
-	return uint32(hashState(entry.ID, uint64(entry.Digest))) | 1
+	return uint32(hashState(entry.ID, uint64(entry.Digest)))
 }
 
 // listSamples returns some of the states that this tablet has pulled last, at growing distances from the latest.
@@ -128,15 +129,16 @@ func (s *session) adviseManifest(m *protocol.Proposal) (err error) {
 		return nil
 	}
 	position, index := local.Hint, -1
+	var editHashes idHashes
 	if m != nil {
-		index = m.Select(local.Epochs)
+		index, editHashes = m.Select(local.Epochs), m.Request.Edits
 	}
 	if index >= 0 {
 		position = max(position, m.Positions[index].HighWatermark)
 	}
 	switch {
 	case position == 0:
-		local.RecentStateHash, err = s.findRecentState()
+		local.RecentStateHashes, err = s.listRecentStates(editHashes)
 	case m != nil && (index != 0 || m.Positions[0].Hint > 0): // Otherwise the client's latest pull was from this server.
 		local.RequestsManifest, err = s.hasSampleAfter(m.ListSamples(), position)
 	}
@@ -146,14 +148,23 @@ func (s *session) adviseManifest(m *protocol.Proposal) (err error) {
 	return err
 }
 
-// findRecentState returns 0, or the hash of a state after which so few have changed that a tablet which holds it is better served by range digests.
-func (s *session) findRecentState() (hash uint32, _ error) {
-	limit := int(min(s.peer.DocumentCount, protocol.MaxManifestEntries)/documentsPerOfferedChange) + 1
+// listRecentStates returns the hashes of states after which so few have changed that a tablet which holds all of them is better served by range digests.
+// A pull does not keep the order within a page, so they are spread evenly over the last page of the feed. It omits the documents in editHashes.
+func (s *session) listRecentStates(editHashes idHashes) (hashes []uint32, _ error) {
+	skippedCount := int(min(s.peer.DocumentCount, protocol.MaxManifestEntries) / documentsPerOfferedChange)
+	limit := skippedCount + maxFirstSyncPages*s.engine.tuning.PageOffers
 	page, err := s.options.Handle.Scan(store.ScanOptions{Cursors: buildCursors(s.local.SentChannels, nil), Limit: limit, Descending: true, SyncOnly: true})
-	if err != nil || len(page.Entries) == 0 {
-		return 0, err
+	if err != nil {
+		return nil, err
 	}
-	return hashRecentState(&page.Entries[len(page.Entries)-1]), nil
+	states := slices.DeleteFunc(page.Entries[min(skippedCount, len(page.Entries)):], func(entry store.Entry) bool {
+		return !isReconcilable(&entry) || editHashes.contains(entry.ID)
+	})
+	hashCount := min(len(states), protocol.MaxRecentStates)
+	for index := range hashCount {
+		hashes = append(hashes, hashRecentState(&states[index*len(states)/hashCount]))
+	}
+	return hashes, nil
 }
 
 // hasSampleAfter tells that a push from position would repeat one of samples, and so probably many states that the client holds.
