@@ -10,6 +10,7 @@ The small tables of pointers do overlap, and their compaction usually takes the 
 
 **Wrong guess.** [Bug 181](bug-181-stalled-deletion.md) had the same figures, and was attributed to a stalled deletion. That fault is real, but was probably not the cause.
 
-**Cost.** A large first sync can start a compaction one or two flushes earlier. That was not timed.
+**Cost.** A tester model timed first syncs of 60,000 orders of 2 KB, four times alternately, on a loaded machine. The tablet wrote 451-463 MiB instead of 328, and used 5.4-6.1 s of CPU instead of 4.5-5.3.
+They took 5.3-5.7 s, and 4.7-6.6 s before. In one run each of continuous edits with 30 MiB free, no write was refused, and 149 of 592 were before.
 
 **Test.** `TestSmallStoreCompactsSupersededRecordsThatBarelyOverlap`.

@@ -11,3 +11,5 @@
 **Cost.** An outage of the attachments that lasts over about 3 s sets more revisions aside. If successes and failures alternate, each failure still takes its five attempts.
 
 **Test.** `TestOutageOfAllAttachmentsEndsTheirRetries`.
+
+**Another tester model** let continuous replications set aside 100 and 1,300 revisions in a pull, and 200 in a push that a proxy refused. All arrived within 23 to 61 s of the outage's end.

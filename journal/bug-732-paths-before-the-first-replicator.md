@@ -35,3 +35,5 @@ The cost grows with the paths, up to `revs_limit`. Every tablet pays it once, so
 
 **Tests.** `TestFirstStockPeerGetsTheWholePathFromATabletThatHasSyncedSince`, the three `TestWholePaths` tests, and `TestFirstSyncAbbreviatesTheTombstonesOfAWideDocument`.
 `TestFirstStockPeerGetsTheWholePathFromATabletThatHasNotSyncedSince` is expected to fail.
+
+**A tester model** ran the pass on real processes with changes in the feed, a killed hub, a killed tablet, and after a session with a depot that lacks the channel. Every path became whole, the tablet caught up, and neither the next sync nor a restart repeated the pass.

@@ -17,3 +17,5 @@ The record is that of the credential, because a node's default name changes with
 **Left.** The server that answers has had no session of the earlier disk since its upgrade to 0.6.0. Its inputs then equal those of a new tablet. The relayed device reports do not help a hub that was cut off for that disk's whole life, and have no replica id.
 
 **Tests.** `TestEmptyTabletThatAServerKnowsAsksEveryUpstreamForItsWrites`. `TestEmptyTabletAsksEveryUpstreamForItsWrites` is expected to fail.
+
+**A tester model** replaced the disks of continuous and manual tablets. Each got its write from the second hub, also if that answered after 2 s. A silent one ended the wait after 12 s, or 3 s with a manual link. Tablets of 0.4.0 and 0.5.0 still sync after a replacement.

@@ -14,3 +14,5 @@ It is the remainder of [bug 883](bug-883-ready-while-refusing.md), which has the
 **Cost.** The admin of a new manual depot must sync before it can list documents.
 
 **Test.** `TestEmptyDepotDeniesNoDocumentBeforeItsFirstSync` checks the answers of a real depot. It replaces `TestEmptyDepotWithAManualLinkIsNotUp`, which demanded the failed attempt.
+
+**A tester model** interrupted the first sync of manual and continuous depots at four offsets, and restarted them. All answered 503. A depot that gets only its credentials does not: [bug 1500](bug-1500-empty-depot-with-only-credentials.md).

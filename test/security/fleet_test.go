@@ -18,6 +18,7 @@ import (
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/test/clustertest"
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -265,6 +266,24 @@ func TestEmptyDepotDeniesNoDocumentBeforeItsFirstSync(t *testing.T) {
 	require.NoError(t, errors.Join(os.RemoveAll(f.depot.Config.Data), f.depot.Launch()))
 	f.waitForLogin(f.depot, client.Options{User: "admin", Password: "wrong-password"}, http.StatusUnauthorized) // Its check has ended.
 	requireStatuses(http.StatusServiceUnavailable, paths...)
+}
+
+// The credentials use the upstreams of another link, so that only the connections for the orders fail.
+func TestEmptyDepotThatHasOnlyItsCredentialsDeniesNoDocument(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 1500, "the depot denies an order that its hub holds")
+	f := startSecuredFleet(t)
+	f.putDocument(f.hub1, "order", "", "", "crew-1")
+	require.NoError(t, errors.Join(f.depot.Kill(), os.RemoveAll(f.depot.Config.Data)))
+	otherLink, orderLink := f.depot.Config.Links[0], f.depot.Config.Links[0]
+	otherLink.Database, orderLink.Upstreams = "invoices", []string{"https://" + f.addNode("stopped", "hub").Config.Listen}
+	f.depot.Config.Links = append(f.depot.Config.Links[:0], otherLink, orderLink)
+	require.NoError(t, f.depot.Launch())
+	credential := client.Options{Token: f.readToken(f.tablet1)}
+	f.waitForLogin(f.depot, credential, 0)
+	if err := f.newClient(f.depot, credential).DoJSON(t.Context(), http.MethodGet, "/orders/order", nil, nil); remote.GetStatusCode(err) == http.StatusNotFound {
+		t.Errorf("the depot denies an order that its hub holds: %v", err)
+	}
 }
 
 func TestHubsThatAreBothRestoredCatchUpFromEachOther(t *testing.T) {
