@@ -14,3 +14,5 @@ Counting the parts as one request was rejected: it would hold the largest row of
 **Lead, not reproduced.** The hub's own replicas still reserve separately, for a sort or for the bodies of many leaves.
 
 **Tests.** `TestMergeRowsHoldsOneLargeRow` and its neighbors use the smallest budget. `TestShardedHubListsLargeAttachments` has the real one, and is skipped under the race detector. `TestExportRequestsSingleDocumentsFromAHubThatLacksMemory`.
+
+A tester model ran 80 listings, 40 at a time, of rows of up to 3 MB on four hubs with eight shards, with 5,000 granted channels. All were complete.

@@ -11,3 +11,5 @@ On real processes, such a caller also wrote with gzip, copied documents, and fol
 **Cost.** A proxy between hubs must pass the body of such a caller's `GET`.
 
 **Test.** `TestShardedHubServesTheLargestGrants`.
+
+A tester model sent a scope in the header and before the body, as a tablet, a user, a depot and without a credential. Each request got 400, 401 or 403.

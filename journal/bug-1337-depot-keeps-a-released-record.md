@@ -17,3 +17,5 @@ Accepting every covered push would let a client [test guessed revision ids](../d
 **Cost.** One more replay for each refused record. A push that reached the hubs another way before the depot forwarded it looks like a guess, and stays listed there.
 
 **Tests.** `TestHubAcceptsTheRepetitionOfAReleasedRecord`, `TestHubRefusesTheRepetitionOfAGuessedRevision`.
+
+A tester model restored both hubs from backups before and after the release. The edit was then in the quarantine or in the order. A backup from before the push lacks it, and with two hubs the depot no longer has it.

@@ -16,3 +16,5 @@ It then restarts while its hub is down, and gives the tablet 200. With free spac
 **Test.** `TestDepotThatCouldNotStoreARevocationRefusesCredentialsAfterARestart`.
 
 A logout on the full depot got 507. Its cookie then got 401, and 200 after a restart. The logout was never acknowledged, so the manual only states that.
+
+A tester model set the marker by hand. The depot answered 503 after a restart, on a copy of its directory and after a restore. A delivery cleared the marker, also across a kill.

@@ -14,3 +14,5 @@ It could already create the same retention by adding that attachment and removin
 
 **Tests.** `TestSyncOfAStoppedDepotWithAUserPasswordLeavesNoRetainedAttachmentBehind`, and the users in `TestDepotUploadsOnlyRetentionsThatItsGrantsCover`.
 The test of bug 1100 now uses a user whose write grant does not cover the order.
+
+A tester model sent invalid and very long ids as a user, and found [bug 1520](bug-1520-long-retention-key-stalls-a-recovery.md).

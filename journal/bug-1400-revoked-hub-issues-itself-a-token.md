@@ -12,3 +12,5 @@ The peer then dialed it, and took its orders.
 **Cost.** A hub that has a peer's revocation, but neither its new credential nor the key of that, refuses the peer until it gets one of them. An empty hub can still trust a revoked peer, as it does before any revocation arrives.
 
 **Test.** `TestPeerTakesNothingFromARevokedHubWithASelfIssuedToken`.
+
+A tester model restored a hub from a backup that had the revocation of its peer, but not the rotated key of that peer's new token. It recovered, with and without a depot.

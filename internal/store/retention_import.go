@@ -14,6 +14,7 @@ import (
 
 	"github.com/portmere/coppice/internal/binread"
 	"github.com/portmere/coppice/internal/blob"
+	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/layout"
 )
@@ -37,16 +38,25 @@ type retentionKey struct {
 
 func (r Retention) decodeKey() (key retentionKey, err error) {
 	if key.sha, key.id, key.hasContent = r.DecodeContentKey(); key.hasContent {
-		return key, nil
+		return key, key.checkLength()
 	}
 	if suffix, hasPrefix := bytes.CutPrefix(r.Key, []byte(layout.FormerChannelPrefix)); hasPrefix && len(suffix) > len(key.sha) {
 		decoder := binread.Decoder{Data: suffix[len(key.sha):]}
 		key.sha, key.id = [32]byte(suffix), string(decoder.ReadField())
 		if key.channel = decoder.Data; key.id != "" {
-			return key, nil
+			return key, key.checkLength()
 		}
 	}
 	return key, fmt.Errorf("%w: retention with the key %.100q", ErrInvalidArgument, r.Key)
+}
+
+// checkLength refuses a key that no document can have. Peers and exports name each stored key in a URL, whose length is limited.
+func (k retentionKey) checkLength() error {
+	if len(k.id) > document.MaxIDBytes || len(k.channel) > document.MaxChannelBytes {
+		return fmt.Errorf("%w: retention with an id of %d bytes and a channel of %d bytes, the limits are %d and %d",
+			ErrInvalidArgument, len(k.id), len(k.channel), document.MaxIDBytes, document.MaxChannelBytes)
+	}
+	return nil
 }
 
 // DecodeSHA256 returns the blob of r, which ListRetentions has listed.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/portmere/coppice/internal/document"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/shard"
 	"github.com/portmere/coppice/internal/store/layout"
@@ -66,6 +67,30 @@ func TestDepotUploadsOnlyRetentionsThatItsGrantsCover(t *testing.T) {
 		}
 		if actual := isMatched(); actual != (test.expected == nil) {
 			t.Errorf("%s: matched = %t after the upload, expected %t", test.name, actual, !actual)
+		}
+	}
+}
+
+func TestRetentionKeyObeysTheLimitsOfIDsAndChannels(t *testing.T) {
+	const content = "pixels"
+	photo := revtree.Attachment{SHA256: sha256.Sum256([]byte(content))}
+	handle := newFixture(t).db.WithAccess(Access{Name: "user", ReadAll: true, WriteAll: true})
+	for _, test := range []struct {
+		idBytes, channelBytes int
+		expected              error
+	}{
+		{document.MaxIDBytes, 0, nil},
+		{document.MaxIDBytes, document.MaxChannelBytes, nil},
+		{document.MaxIDBytes + 1, 0, ErrInvalidArgument},
+		{document.MaxIDBytes + 1, 1, ErrInvalidArgument},
+		{1, document.MaxChannelBytes + 1, ErrInvalidArgument},
+	} {
+		retention := buildRetention(photo, strings.Repeat("i", test.idBytes), strings.Repeat("c", test.channelBytes))
+		_, matchError := handle.MatchRetentions(t.Context(), []Retention{retention})
+		importError := handle.ImportRetention(t.Context(), retention, strings.NewReader(content))
+		if !errors.Is(matchError, test.expected) || !errors.Is(importError, test.expected) {
+			t.Errorf("id of %d bytes, channel of %d: MatchRetentions = %v, ImportRetention = %v; expected %v",
+				test.idBytes, test.channelBytes, matchError, importError, test.expected)
 		}
 	}
 }
