@@ -16,4 +16,8 @@ so a move to a part of them counts as judged only if the server has the client's
 **Open, as bug 1265.** A tablet that still runs 0.4.0 or 0.5.0 has only the register, so that pull replaces its move. The hub could infer the move from an entry below the restatement that it lacks.
 That was rejected on paper: a move that the other hub has overruled leaves the same entry, and a move to a part of the current channels leaves none.
 
+**Attempt that failed** (3caba439, not merged). `ReconcilePush` took the highest even entries that the hub lacks, below a restatement that both sides have, as the move. That passed the test of bug 1265, and confirmed both objections.
+A move to a part of the current channels stayed lost. A current holder that only carried the other hub's state revived a former crew's overruled move, which is worse than the bug:
+`TestOldTabletDoesNotReviveAMoveThatAnotherHubHasOverruled`. Not tried: a reserved entry by which a hub marks each move that it overrules. The states that 0.5.0 has overruled would lack it.
+
 **Tests.** `TestMigratedMoveHoldsAfterThePullOfARestatement` and `TestClientKeepsAMigratedMoveOnlyIfItsServerJudgesIt`. `TestMoveOfAnOldTabletHoldsAfterThePullOfARestatement` is expected to fail.

@@ -8,10 +8,10 @@
 
 **Fix.** The depot refuses that upload under the condition on which its removal asks for it.
 
-**Open, as bug 1266.** A depot that has only forwarded the push, and has never held the losing creation, has no record of the displacement. Its tablet still counts the edit as uploaded.
+**Left, and fixed later as [bug 1266](bug-1266-forwarded-creation-is-displaced.md).** A depot that has only forwarded the push, and has never held the losing creation, has no record of the displacement. Its tablet still counted the edit as uploaded.
 Seed 812001065 found that, also on the commit before this fix. The tablet and the quarantine keep the edit. Two options failed on paper:
 
 - The tablet uploads a creation again if its request by id gets no answer. It would repeat every forwarded creation in each sync with a cut-off depot.
 - A hub excludes a displaced id from its reports, so that the depot keeps its record and uploads it again. No node could then drop the winning document before a release.
 
-**Tests.** `TestAuthorOfAForwardedEditLearnsThatItsCreationIsDisplaced`. `TestAuthorOfAForwardedCreationLearnsThatItIsDisplaced` is expected to fail.
+**Test.** `TestAuthorOfAForwardedEditLearnsThatItsCreationIsDisplaced`.

@@ -24,3 +24,4 @@ because it could otherwise fill 4 GiB on every depot, so its refusal remains.
 **Open again, and not built.** The two histories differ if the depot has met the restored hub: it then knows that the epoch of the reader's pull has ended below the reader's position.
 A fix needs three parts. The depot keeps its upstreams' epoch logs across a restart, and answers with a code of its own while it has neither that evidence nor a connected upstream.
 The tablet omits that answer from its status and from the result of its sync, for a state that a hub has sent. The depot cannot just acknowledge the push, because it cannot tell a download from the reader's own edit.
+A later review found no smaller fix, and wrote no code: the design adds stored state and a protocol code, and too little time was left to test them.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/node/uploads"
-	"github.com/portmere/coppice/test/knownbug"
+	"github.com/portmere/coppice/test/require"
 )
 
 func TestAuthorOfAnAcknowledgedCreationLearnsThatItIsDisplaced(t *testing.T) {
@@ -82,23 +82,107 @@ func TestAuthorOfAForwardedEditLearnsThatItsCreationIsDisplaced(t *testing.T) {
 	})
 }
 
+// displaceForwardedCreation lets the hub accept a creation that the tablet's upstream only forwards, and that then loses to the peer's.
+func (f *quarantineFixture) displaceForwardedCreation() {
+	f.hub.SetOnline(false)
+	f.peer.SetOnline(false)
+	f.peer.edit("report", "archive")
+	time.Sleep(time.Second)
+	f.tablet.edit("report", "crew")
+	f.uploadEdits()
+	f.hub.requireGenerations("report", 1)
+	f.hub.reconnect()
+	f.peer.reconnect()
+}
+
+func (f *quarantineFixture) requireRefusedReport() {
+	for range 4 {
+		time.Sleep(time.Minute)
+		f.uploadEdits()
+	}
+	for range 3 {
+		f.tablet.requireUploadState("report", uploads.StateRefused)
+		f.uploadEdits()
+	}
+}
+
 // The depot only forwards the creation, so it has no record of the displacement.
 func TestAuthorOfAForwardedCreationLearnsThatItIsDisplaced(t *testing.T) {
-	knownbug.ExpectFailure(t, 1266, "tablet reports {State:uploaded")
+	runQuarantineTest(t, func(f *quarantineFixture) {
+		f.displaceForwardedCreation()
+		f.requireRefusedReport()
+	})
+}
+
+func TestRestartedForwarderReportsADisplacedCreation(t *testing.T) {
+	runQuarantineTest(t, func(f *quarantineFixture) {
+		f.displaceForwardedCreation()
+		for range 2 {
+			f.depot.stop()
+			f.depot.restartFrom(f.depot.disk)
+			f.requireRefusedReport()
+		}
+	})
+}
+
+func TestChainedForwardersReportADisplacedCreation(t *testing.T) {
+	runQuarantineTest(t, func(f *quarantineFixture) {
+		access := f.grants["depot"]
+		access.Name = "lower"
+		f.mutex.Lock()
+		f.grants["lower"] = access
+		f.mutex.Unlock()
+		f.add("lower", node.RoleDepot, node.Link{Upstreams: buildURLs("depot"), Channels: []string{"other"}, Token: "lower"})
+		waitUntilQuiescent()
+		f.connectTablet("lower")
+		f.displaceForwardedCreation()
+		f.requireRefusedReport()
+	})
+}
+
+func TestAuthorOfAForwardedWinningCreationGetsNoRefusal(t *testing.T) {
 	runQuarantineTest(t, func(f *quarantineFixture) {
 		f.hub.SetOnline(false)
 		f.peer.SetOnline(false)
-		f.peer.edit("report", "archive")
-		time.Sleep(time.Second)
 		f.tablet.edit("report", "crew")
 		f.uploadEdits()
-		f.hub.requireGenerations("report", 1)
+		f.peer.edit("report", "archive")
 		f.hub.reconnect()
 		f.peer.reconnect()
-		for range 4 {
-			time.Sleep(time.Minute)
+		for range 6 {
 			f.uploadEdits()
+			if refused := f.tablet.getStatus().Refused; len(refused) != 0 {
+				f.t.Fatalf("the tablet lists %v as refused, expected none", refused)
+			}
 		}
-		f.tablet.requireUploadState("report", uploads.StateRefused)
+		f.requireQuarantine(1)
+	})
+}
+
+// The depot's request names the pushes of both creations, so the hubs answer each with Removal.IsDisplaced.
+func TestForwardedMoveOfTheWinningCreationIsUploadedOnlyOnceMore(t *testing.T) {
+	runQuarantineTest(t, func(f *quarantineFixture) {
+		f.displaceForwardedCreation()
+		f.mutex.Lock()
+		f.forwarders = []string{"depot"}
+		f.mutex.Unlock()
+		channels := []string{"archive", "office"}
+		editor := f.addSubscriber("editor", node.RoleTablet, "hub", channels, channels)
+		waitUntilQuiescent()
+		require.NoError(f.t, editor.SetLink(node.Link{Database: databaseName, Upstreams: buildURLs("depot"), Channels: channels, Token: "editor", Manual: true}))
+		editor.edit("report", "office") // An unanswered move makes the editor request the document by id.
+		syncEditor := func() (sequence uint64) {
+			for range 4 {
+				_, _ = editor.Sync(f.t.Context(), databaseName, nil) // It is incomplete at a depot without the editor's channel.
+				waitUntilQuiescent()
+				editor.requireUploadState("report", uploads.StateUploaded)
+			}
+			return editor.getDatabase().DurableSequence()
+		}
+		if first, second := syncEditor(), syncEditor(); first != second {
+			f.t.Errorf("the editor has sequence %d, expected %d", second, first)
+		}
+		f.peer.requireGenerations("report", 2)
+		f.requireRefusedReport()
 	})
 }

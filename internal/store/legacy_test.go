@@ -260,6 +260,29 @@ func TestMoveOfAnOldTabletHoldsAfterThePullOfARestatement(t *testing.T) {
 	hub.requireAssignment(1, "other")
 }
 
+// Each hub overrules another former holder's move, and so writes the same restatement.
+func TestOldTabletDoesNotReviveAMoveThatAnotherHubHasOverruled(t *testing.T) {
+	first, second := newHub(t), newHub(t)
+	movers := map[string]*fixture{"other": newFixture(t), "office": newFixture(t)}
+	first.put("a", "1", "site")
+	for _, mover := range movers {
+		copyDocument(t, first.Handle, mover.Handle, "a", true)
+	}
+	first.put("a", "reassigned", "crew")
+	copyDocument(t, first.Handle, second.Handle, "a", false)
+	for channel, hub := range map[string]*fixture{"other": first, "office": second} {
+		movers[channel].put("a", "moved", channel)
+		access := Access{Name: channel, Read: []string{"site"}, Write: []string{"site", channel}}
+		alter := buildLegacyAlteration(map[string]uint64{channel: 2*routing.HubStep + 2})
+		require.NoError(t, pushAlteredState(t, movers[channel], hub.db.WithAccess(access), alter))
+		hub.requireAssignment(routing.HubStep, "crew")
+	}
+	carrier := newFixture(t)
+	copyDocument(t, first.Handle, carrier.Handle, "a", true)
+	require.NoError(t, pushAlteredState(t, carrier, second.db.WithAccess(moverAccess), buildLegacyAlteration(nil)))
+	second.requireAssignment(routing.HubStep, "crew")
+}
+
 // The hub has regained the document from a tablet that may not write its first channel, so its history lacks that channel.
 func TestFormerHolderOfAMigratedDocumentGetsItsChannelByARelease(t *testing.T) {
 	for name, access := range map[string]Access{"own channel": buildCrewAccess("crew"), "every channel": {Name: "holder", Read: []string{"crew"}, WriteAll: true}} {

@@ -431,6 +431,7 @@ func (d *Database) requestRemoval(record *PendingRecord) error {
 	if err != nil {
 		return nil //nolint:nilerr // As above.
 	}
+	d.refetches.displacedForwards.noteAcceptedPush(record.DocumentID, transfer.VersionVector())
 	return d.update([]string{record.DocumentID}, new(durabilityPoint), func(t *transaction) error {
 		if c := t.byID[record.DocumentID]; !c.previous.IsVisible() || c.previous.IsOutside(*d.subscription.Load()) {
 			c.markForRefetch(slices.Clone(transfer.VersionVector()))

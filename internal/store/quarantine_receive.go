@@ -195,7 +195,11 @@ func (h *Handle) holdTransfer(batch *MergeBatch, incoming *Incoming, refusal err
 	if err != nil {
 		return MergeResult{Err: err}
 	}
-	record, err := h.newRecord(incoming.ID, formatPushKey(transfer.Digest()), refusal)
+	key := formatPushKey(transfer.Digest())
+	if h.mayHaveForwardedDisplacedState(incoming.ID, transfer.VersionVector()) {
+		key += "/displaced" // Each forwarder would accept the id of the first record, from its eviction marker.
+	}
+	record, err := h.newRecord(incoming.ID, key, refusal)
 	if err != nil {
 		return MergeResult{Err: err}
 	}

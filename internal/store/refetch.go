@@ -21,9 +21,10 @@ type refetchSet struct {
 	lost        lostAttachmentSet
 	unconfirmed unconfirmedQueues
 	// retained holds the documents that await a backup of the only hub. Its epoch is always 0.
-	retained unconfirmedQueue
-	repeated repeatedRemovals
-	queries  removalQuerySet
+	retained          unconfirmedQueue
+	repeated          repeatedRemovals
+	queries           removalQuerySet
+	displacedForwards displacedForwardSet
 }
 
 func (s *refetchSet) find(id string) refetchRequest {
@@ -72,6 +73,9 @@ func (d *Database) loadRefetches() error {
 
 // setRefetch adds the change of a marker to batch. The caller holds the commit lock and applies batch.
 func (d *Database) setRefetch(batch kv.Batch, id string, marker refetchRequest) {
+	if !marker.isPending {
+		d.refetches.displacedForwards.removeID(id)
+	}
 	if !d.refetches.differs(id, marker) {
 		return
 	}

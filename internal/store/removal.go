@@ -18,6 +18,7 @@ func (t *transaction) applyRemoval(c *change, removal *Removal, origin uint64, r
 		return t.applyDiscard(c, removal, result)
 	}
 	if removal.IsDisplaced {
+		t.noteDisplacedForward(c)
 		if t.repeatUpload(c, result); len(removal.VersionVector) == 0 {
 			return nil
 		}

@@ -202,6 +202,12 @@ func (s *transferSource) buildTransfer(r *reader, request *TransferRequest, poin
 	if s.needsVersionVector(request, pointer) && revtree.IsSketch(request.HaveSet) {
 		return Transfer{Data: revtree.AppendSketchRefusal(nil), IsOwned: true}, nil
 	}
+	if !pointer.Exists() {
+		claimed, _ := revtree.DecodeHaveSetVersionVector(request.HaveSet) // A malformed have set names no push.
+		if s.handle.mayHaveForwardedDisplacedState(request.ID, claimed) {
+			return Transfer{Removal: &Removal{IsDisplaced: true}}, nil
+		}
+	}
 	if !pointer.Exists() || s.handle.isRemoved(pointer) && IsPendingRecordID(request.ID) {
 		return Transfer{}, nil
 	}
@@ -271,7 +277,7 @@ func (s *transferSource) buildRemoval(r *reader, request *TransferRequest, point
 	r.database.relayConfirmation(request.ID, pointer, removal)
 	versionVector := removal.VersionVector
 	isCovered := versionVector.Dominates(claimed)
-	removal.IsDisplaced = !isCovered && s.handle.mayHoldDisplacedState(request.ID)
+	removal.IsDisplaced = !isCovered && (s.handle.mayHoldDisplacedState(request.ID) || s.handle.mayHaveForwardedDisplacedState(request.ID, claimed))
 	if !isKnown {
 		if removal.IsDisplaced {
 			return &Removal{IsDisplaced: true}, nil
