@@ -56,13 +56,13 @@ The fix also changes the interleavings, so not every difference is its effect. "
 | 5716 | A tablet neither lists a refusal of its losing creation nor counts it as pending | [1264](bug-1264-accepted-record-hides-a-displacement.md) |
 
 Another 5,000 seeds of that search found bugs [1267](bug-1267-migrated-move-follows-another-creation.md) and [1268](bug-1268-release-accepts-other-channels.md).
-They and 5,000 seeds of the default configuration also had these failures, which occur without the fixes above too, and were not diagnosed:
+They and 5,000 seeds of the default configuration also had these failures, which occur without the fixes above too:
 
-| Seed | Configuration | Symptom |
-|---|---|---|
-| 21947 | The search | A move of 0.4.0 that passes two depots stays in the quarantine without a cause |
-| 22171 | The search | A tablet syncs without end, and never reports that it has caught up |
-| 813001680 | Default | Two depots keep a provisional creation that the hub has made final |
-| 813000343 | Default | An on-demand tablet stays above its budget |
-| 812000084 | Default | A depot raises the alarm for a counter that covers an unacknowledged edit, after a restore of the only hub |
-| 812000369 | Default | A hub's write fails because its disk has not answered for 20 s, which the check does not expect |
+| Seed | Configuration | Symptom | Cause |
+|---|---|---|---|
+| 21947 | The search | A move of 0.4.0 that passes two depots stays in the quarantine without a cause | The checker. The depot may not write the move's channel, and the tablet that may has lost its disk, so the quarantine is right. `hasUnauthorizedForward` now accepts only that combination |
+| 22171 | The search | A tablet syncs without end, and never reports that it has caught up | [Bug 1471](bug-1471-endless-reconnects-past-a-partial-depot.md) |
+| 813001680 | Default | Two depots keep a provisional creation that the hub has made final | [Bug 1470](bug-1470-lagging-depot-replaces-a-final-creation.md) |
+| 813000343 | Default | An on-demand tablet stays above its budget | The checker. A hidden document with a quarantined record shares the file, and is [exempt from drops and evictions](../docs/dropping.md#current-reports). The check exempted only visible ones |
+| 812000084 | Default | A depot raises the alarm for a counter that covers an unacknowledged edit, after a restore of the only hub | [Bug 1472](bug-1472-acknowledged-leaf-returns-at-a-cut-off-depot.md) |
+| 812000369 | Default | A hub's write fails because its disk has not answered for 20 s, which the check does not expect | The checker. A clock jump of 2 h during an fsync counts as 1 s of the store's timeout, and a pause of 19.9 s began at that instant. The check now adds that second, only to such a stall |

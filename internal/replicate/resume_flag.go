@@ -97,7 +97,8 @@ func (m *resumeFlag) watchSession(s *session, serverIndex int) (finish func(err 
 		switch {
 		case s.receivesRefusalRanges() && !errors.Is(err, errOutgrownResumption) && !errors.As(err, new(*peerCloseError)) && !isCancelled:
 			m.setValue(serverIndex, true, true) // An ordinary session would spend its connection on a new round of retries.
-		case notify.IsClosed(s.caughtUp), errors.Is(err, errOutgrownResumption):
+		// After errPartialServer, a set flag would resume each session with the next server, whose errOutgrownResumption returns to this one.
+		case notify.IsClosed(s.caughtUp), errors.Is(err, errOutgrownResumption), errors.Is(err, errPartialServer):
 			m.setValue(serverIndex, false, false)
 		case errors.Is(err, errWrongHint):
 			m.setValue(serverIndex, s.isResumed, s.isResumed) // The connection has carried a whole feed.

@@ -1,5 +1,7 @@
 package routing
 
+import "slices"
+
 // Pull returns the state of a client with access after it has received served from its upstream. The assignments unite,
 // or are replaced if the server's document covers the client's. Requests stay while they continue the current assignment,
 // and dormant ones until the server has seen their revisions.
@@ -20,8 +22,7 @@ func Pull(local, served State, access Access, isTreeCovered bool, isTombstone fu
 	// A lagging depot's provisional copy must not displace or join a final assignment, which no server would send again.
 	// A migrated copy with the current move need not lag: its digest stays 0 when a hub makes it final, so the depot never hears of that.
 	mayLag := !served.isMigrated() || local.IsAhead(served)
-	if local.Current().IsFinal && !served.Current().IsFinal && mayLag && !served.IsAhead(local) && served.IsAssigned() &&
-		served.Assignments[len(served.Assignments)-1].Number <= local.Current().Number {
+	if local.Current().IsFinal && !served.Current().IsFinal && mayLag && !served.IsAhead(local) && served.IsAssigned() && !served.hasLaterMoveThan(local) {
 		merged.Assignments = local.Assignments
 	}
 	if !merged.IsAssigned() {
@@ -40,4 +41,12 @@ func Pull(local, served State, access Access, isTreeCovered bool, isTombstone fu
 		merged.Requests = dormant
 	}
 	return merged, false
+}
+
+// hasLaterMoveThan reports whether s has a move that other lacks, with a number above the current one of other.
+func (s State) hasLaterMoveThan(other State) bool {
+	currentNumber := other.Current().Number
+	return slices.ContainsFunc(s.Assignments, func(move Assignment) bool {
+		return move.Number > currentNumber && !slices.ContainsFunc(other.Assignments, func(known Assignment) bool { return compareRanks(known, move) == 0 })
+	})
 }

@@ -38,3 +38,14 @@ func TestPullOfALaggingMigratedCopyAddsNoCreation(t *testing.T) {
 		t.Errorf("Pull = %+v, expected %+v", merged, local)
 	}
 }
+
+// Both states keep a provisional move that follows no assignment.
+func TestPullFromALaggingDepotKeepsTheFinalCreationBesideADormantMove(t *testing.T) {
+	channels := []string{"a"}
+	move := Assignment{Number: 1, Source: []string{"c"}, Channels: channels, Time: 2}
+	final := Normalize(State{Assignments: []Assignment{{Channels: channels, IsReadByAuthor: true, IsFinal: true, Time: 3}, move}})
+	provisional := Normalize(State{Assignments: []Assignment{{Channels: channels, IsReadByAuthor: true, Time: 1}, move}})
+	if merged, _ := Pull(final, provisional, Access{WriteAll: true}, true, func(Revision) bool { return false }); merged.Digest() != final.Digest() {
+		t.Errorf("Pull = %+v, expected %+v", merged, final)
+	}
+}

@@ -79,11 +79,18 @@ func (h *stallHistory) mayBeReported() bool {
 }
 
 // addClockJump precedes a jump of the clock, which gives a node no time to recover.
+// The store counts the jump as one timer step of a running fsync, which a stall at the instant of the jump prolongs.
 func (h *stallHistory) addClockJump(duration time.Duration) {
-	if h.mayBeReported() {
-		h.mutex.Lock()
-		defer h.mutex.Unlock()
-		h.longStallEndTime = time.Now().Add(max(duration, time.Until(h.longStallEndTime)))
+	const stallStep = time.Second
+	isLongStall := h.mayBeReported()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	now := time.Now()
+	if isLongStall {
+		h.longStallEndTime = now.Add(max(duration, h.longStallEndTime.Sub(now)))
+	}
+	if !h.endTime.After(now) {
+		h.startTime, h.endTime = now.Add(duration-stallStep), now.Add(duration)
 	}
 }
 

@@ -211,7 +211,11 @@ func (p *process) checkOnDemandProgress() error {
 		for _, d := range f.documents {
 			if o := p.observeDocument(d); o != nil {
 				isIncomplete := len(f.listMissingOnHub(d.ID)) > 0 || f.isQuarantined(d) // A report excludes the whole document from evictions.
-				for _, leaf := range o.leaves {
+				leaves := o.leaves
+				if isIncomplete {
+					leaves = o.listStoredLeaves() // It also delays the drop of a hidden document, whose files others may share.
+				}
+				for _, leaf := range leaves {
 					for _, attachment := range leaf.Attachments {
 						isExempt[attachment.SHA256] = isExempt[attachment.SHA256] || isIncomplete
 					}

@@ -172,7 +172,19 @@ func (f *fleet) mayBeRefused(d *document) bool {
 		return r.isRestricted && len(r.everHeld[d.index]) > 0 && (hasLostGrant || f.configuration.HasUnlistedForwarders && r.role == node.RoleDepot || !d.IsNative())
 	}
 	return f.lostServerDiskCount > 0 || f.mayHaveDistinctCreations(d) || d.hasUngrantedWrite() || d.hasAmbiguousLegacyMove() ||
-		slices.ContainsFunc(f.replicas, mayHaveForeignState)
+		slices.ContainsFunc(f.replicas, mayHaveForeignState) || f.hasUnauthorizedForward(d)
+}
+
+// hasUnauthorizedForward reports whether a depot has held a move of d into a channel that it may not write, and the
+// tablet that wrote the move has lost its disk. No remaining sender then has the grant for that move.
+func (f *fleet) hasUnauthorizedForward(d *document) bool {
+	hasLostDisk := func(author *replica) bool { return author.role == node.RoleTablet && author.hasLostDisk }
+	return slices.ContainsFunc(d.Revisions, func(move *model.Revision) bool {
+		return move.Parent != nil && move.SetsChannels() && slices.ContainsFunc(d.authors[move], hasLostDisk) &&
+			slices.ContainsFunc(f.listReplicas(node.RoleDepot), func(depot *replica) bool {
+				return depot.isWriteRestricted && depot.mayLackGrant(move.Channels) && depot.everHeld[d.index].Covers(move)
+			})
+	})
 }
 
 // isRefused reports whether r keeps a state of d that the document on the first hub does not cover.
