@@ -1,6 +1,6 @@
 # Bug 1310: a tablet lacks an order after a restore of both hubs
 
-Fixed. A tester model found it with a random test of roaming tablets on separate processes, and reduced it to `1310_dropped_order_after_restore.py`.
+Fixed in part: [two cases remain open](#what-remains). A tester model found it with a random test of roaming tablets on separate processes, and reduced it to `1310_dropped_order_after_restore.py`.
 
 ## How it shows
 
@@ -49,10 +49,11 @@ One run before and 50 after of `TestReplicatedRemovalsCostNoRoundTripAtAnotherUp
 ## What remains
 
 - Through a depot that never saw the move, the order returns once that depot's upstream has answered. A one-shot sync can end before that, and report `caught_up`.
-- A tablet before 0.6.0 sends no such offers.
+- A tablet before 0.6.0 sends no such offers, so it still lacks the order.
 - A hub that alone has lost the move, and serves without its peer, returns the order until it has caught up. It already did that for a tablet whose checkpoint the restore had voided.
 
 ## Tests
 
 `TestRestoreOfBothHubsReturnsADocumentThatWasDroppedElsewhere` and `TestRestoreOfBothHubsReturnsADocumentThroughADepotThatMissedTheMove` fail without the fix.
+`TestSyncIsNotCaughtUpWhileADepotDisputesARemoval` is the expected failure of the depot's case.
 The script passes on separate processes, and 2,000 new seeds of the simulation, from 146000001, pass.

@@ -8,6 +8,7 @@ import (
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -58,32 +59,52 @@ func TestRestoreOfBothHubsReturnsADocumentThatWasDroppedElsewhere(t *testing.T) 
 	})
 }
 
+// undoMoveThatDepotMissed returns a tablet that dropped "order" before both hubs were restored. Its upstream is a depot that never saw the move.
+func (f *fleet) undoMoveThatDepotMissed(hub1, hub2 *member) (tablet *member) {
+	depotLink := node.Link{Database: databaseName, Upstreams: buildURLs("hub-1"), Channels: []string{"crew"}}
+	depot := f.add("depot", node.RoleDepot, depotLink)
+	tablet = f.addTablet("tablet", "crew", "depot", "hub-1")
+	hub1.edit("order", "crew")
+	waitUntilQuiescent()
+	tablet.sync()
+	waitUntilQuiescent()
+	backup1, backup2 := hub1.backUpToDisk(), hub2.backUpToDisk()
+	depot.stop()
+	hub1.edit("order", "other")
+	waitUntilQuiescent()
+	tablet.sync()
+	tablet.requireDocumentCount(0)
+
+	hub2.stop()
+	hub1.restartFrom(backup1)
+	hub2.restartFrom(backup2)
+	depot.restartFrom(depot.disk, depotLink)
+	waitUntilQuiescent()
+	tablet.setUpstream("depot")
+	return tablet
+}
+
 func TestRestoreOfBothHubsReturnsADocumentThroughADepotThatMissedTheMove(t *testing.T) {
 	runWithTwoHubs(t, func(t *testing.T, f *fleet, hub1, hub2 *member) {
-		depotLink := node.Link{Database: databaseName, Upstreams: buildURLs("hub-1"), Channels: []string{"crew"}}
-		depot := f.add("depot", node.RoleDepot, depotLink)
-		tablet := f.addTablet("tablet", "crew", "depot", "hub-1")
-		hub1.edit("order", "crew")
-		waitUntilQuiescent()
-		tablet.sync()
-		waitUntilQuiescent()
-		backup1, backup2 := hub1.backUpToDisk(), hub2.backUpToDisk()
-		depot.stop()
-		hub1.edit("order", "other")
-		waitUntilQuiescent()
-		tablet.sync()
-		tablet.requireDocumentCount(0)
-
-		hub2.stop()
-		hub1.restartFrom(backup1)
-		hub2.restartFrom(backup2)
-		depot.restartFrom(depot.disk, depotLink)
-		waitUntilQuiescent()
-		tablet.setUpstream("depot")
+		tablet := f.undoMoveThatDepotMissed(hub1, hub2)
 		tablet.sync() // The depot asks its hub before it repeats the state.
 		waitUntilQuiescent()
 		tablet.sync()
 		tablet.requireGenerations("order", 1)
+	})
+}
+
+func TestSyncIsNotCaughtUpWhileADepotDisputesARemoval(t *testing.T) {
+	knownbug.ExpectFailure(t, 1310, `tablet holds generations [] of "order", expected [1]`)
+	runWithTwoHubs(t, func(t *testing.T, f *fleet, hub1, hub2 *member) {
+		tablet := f.undoMoveThatDepotMissed(hub1, hub2)
+		hub1.stop() // The depot's request stays unanswered for the whole sync.
+		waitUntilQuiescent()
+		result, err := tablet.Sync(t.Context(), databaseName, nil)
+		require.NoError(t, err)
+		if result.CaughtUp {
+			tablet.requireGenerations("order", 1)
+		}
 	})
 }
 
