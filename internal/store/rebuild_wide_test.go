@@ -71,8 +71,8 @@ func TestRebuildKeepsTheReadableLeavesOfAWideDocument(t *testing.T) {
 			requireEqual(t, "is stale", tablet.db.MayBeDamaged(id) && tablet.getPointer(id).Sequence <= tablet.db.RecoverySequence(), true)
 			tablet.checkInvariants()
 
-			require.NoError(t, copyDocument(t, tablet.Handle, hub.Handle, id, false).Err)
-			require.NoError(t, copyDocument(t, hub.Handle, tablet.Handle, id, true).Err)
+			require.NoError(t, copyRepeatingStale(t, tablet, hub, id, false).Err)
+			require.NoError(t, copyRepeatingStale(t, hub, tablet, id, true).Err)
 			requireEqual(t, "leaves on the hub", hub.getLeaves(id), expected)
 			requireEqual(t, "digest", tablet.getPointer(id).Digest, hub.getPointer(id).Digest)
 			requireEqual(t, "AlarmCount", hub.store.Statistics().AlarmCount+tablet.store.Statistics().AlarmCount, 0)
@@ -98,7 +98,7 @@ func TestRebuildOfAWideDocumentInventsNoDeleteConflict(t *testing.T) {
 			}
 			if scenario == "overridden deletion" {
 				hub.put(id, "concurrent", "crew")
-				require.NoError(t, copyDocument(t, peer.Handle, hub.Handle, id, false).Err)
+				require.NoError(t, copyRepeatingStale(t, peer, hub, id, false).Err)
 				live := hub.getLeaves(id)[:1]
 				_, err := hub.Resolve(id, live, newEdit(id, live[0], "kept", "crew"))
 				require.NoError(t, err)

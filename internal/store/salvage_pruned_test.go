@@ -57,7 +57,7 @@ func runWithEachSalvage(t *testing.T, liveCount, lostIndex int, getExpected func
 				f.tablet.rebuildWithout(key, space.AppendRecordKey(nil, header.LocalityKey, header.Sequence))
 				copyWideDocument(t, f.hub, f.tablet, "wide")
 			}
-			require.NoError(t, copyDocument(t, f.tablet.Handle, f.hub.Handle, "wide", false).Err)
+			require.NoError(t, copyRepeatingStale(t, f.tablet, f.hub, "wide", false).Err)
 			copyWideDocument(t, f.hub, f.tablet, "wide")
 			for _, node := range []*fixture{f.hub, f.tablet} {
 				requireEqual(t, "leaves", node.getLeaves("wide"), getExpected(f))

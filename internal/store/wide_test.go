@@ -74,12 +74,19 @@ func (f *fixture) checkWideKeyCount(id string) {
 	requireEqual(f.t, "wide key count", keyCount, 2*len(f.getLeaves(id))+len(f.getVersionVector(id)))
 }
 
+// copyRepeatingStale repeats copyDocument after ErrStaleHaveSet, as a session does. Whether a sketch decodes depends on the random writer ids.
+func copyRepeatingStale(t testing.TB, source, target *fixture, id string, fromUpstream bool) MergeResult {
+	t.Helper()
+	result := copyDocument(t, source.Handle, target.Handle, id, fromUpstream)
+	if errors.Is(result.Err, revtree.ErrStaleHaveSet) {
+		result = copyDocument(t, source.Handle, target.Handle, id, fromUpstream)
+	}
+	return result
+}
+
 func copyWideDocument(t testing.TB, source, target *fixture, id string) {
 	t.Helper()
-	result := copyDocument(t, source.Handle, target.Handle, id, true)
-	if errors.Is(result.Err, revtree.ErrStaleHaveSet) {
-		result = copyDocument(t, source.Handle, target.Handle, id, true)
-	}
+	result := copyRepeatingStale(t, source, target, id, true)
 	require.NoError(t, result.Err)
 	requireEqual(t, "missing bodies", result.MissingBodies, nil)
 }
