@@ -31,6 +31,8 @@ The load average was 150 to 460 on 32 cores.
 - `test/e2e`, `test/security` and most smaller packages with sockets again, while the whole process tree was stopped for 0.1 to 1.5 s every few seconds.
 - Without the detector, about 13,000 runs of single tests of `internal/node`, 3,400 of `test/simulation` and 29,000 of `internal/store`, short tests more often, and 12 whole runs of `internal/store`.
   **The one earlier failure of `internal/store` did not recur, and its cause remains unknown.**
+  A later one, in `TestSalvageThatLosesALiveLeafDiscardsNoAncestorOfIt`, came from a sketch that did not decode, which depends on random writer ids. It did not recur in 2,000 runs.
+  The tests of salvage now repeat such a copy, as a session does.
 
 Repeating a suspected test found more than whole runs did: two of those missed the race in `setMember`, and one the storm's.
 
