@@ -9,7 +9,6 @@ import (
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -67,7 +66,6 @@ func TestTabletGetsWholePathsOnlyIfTheFleetHasStockPeers(t *testing.T) {
 
 // A stock peer that holds the first revision links it to the last only by the whole path.
 func TestFirstStockPeerGetsTheWholePathFromATabletThatHasSyncedSince(t *testing.T) {
-	knownbug.ExpectFailure(t, 732, "the tablet shows 2 ids")
 	runResumeTest(t, func(f *resumeFixture) {
 		const editCount = 6
 		f.editAllOrders(f.hub, editCount)
@@ -161,4 +159,24 @@ func TestFirstSyncAbbreviatesTheTombstonesOfAWideDocument(t *testing.T) {
 			return nil
 		}))
 	})
+}
+
+func TestCostOfWholePaths(t *testing.T) {
+	for _, editCount := range []int{10, 40} {
+		runResumeTest(t, func(f *resumeFixture) {
+			for edit := range editCount {
+				edits := make([]store.Edit, 3000)
+				for index := range edits {
+					edits[index] = store.Edit{ID: formatOrderID(index), Body: fmt.Appendf(nil, `{"channels":["crew"],"id":%d,"edit":%d}`, index, edit)}
+				}
+				f.writeEdits(f.hub, edits...)
+			}
+			f.tablet.sync()
+			f.link.Store(&unreliableLink{bytesPerSecond: 125_000, roundTrip: 300 * time.Millisecond})
+			idle := f.tablet.sync()
+			f.hub.storeStockCheckpoint()
+			result := f.tablet.sync()
+			f.t.Logf("%d edits: %v before, %v with the pass, path length %d: %+v", editCount, idle.Duration(), result.Duration(), len(f.tablet.readFirstPath()), result.Progress)
+		})
+	}
 }

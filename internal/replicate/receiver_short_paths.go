@@ -15,6 +15,11 @@ func (q *requestQueue) queueShortPaths(ctx context.Context) error {
 		return nil
 	}
 	var err error
+	if q.local.NeedsWholeIDs || q.peer.NeedsWholeIDs {
+		if err = q.database.ScheduleWholePaths(); err != nil {
+			return err
+		}
+	}
 	if q.shortPathPosition != "" {
 		err, q.shortPathPosition = q.database.SetShortPathPosition(q.shortPathPosition), ""
 	}

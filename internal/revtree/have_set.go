@@ -70,7 +70,7 @@ func AppendVersionVectorHaveSet(dst []byte, versionVector VersionVector) []byte 
 // HasShortPath reports whether a leaf has fewer ancestors than its generation and revsLimit allow.
 func (s *State) HasShortPath(revsLimit int) bool {
 	maxAncestors := (&Options{RevsLimit: revsLimit}).getMaxAncestors()
-	return slices.ContainsFunc(s.branches, func(b *branch) bool { return b.getPath().canGrow(maxAncestors) })
+	return slices.ContainsFunc(s.branches, func(b *branch) bool { return b.getPath().canGrow(maxAncestors) || b.ancestors.takeWhole().count < b.ancestors.count })
 }
 
 // IsSketch reports whether encodedHaveSet is a sketch, which shows neither leaves nor a version vector.

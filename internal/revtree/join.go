@@ -1,5 +1,7 @@
 package revtree
 
+import "slices"
+
 // maxJoinedPathBytes is the size of all paths of a state beyond which branches no longer
 // copy each other's ancestors. Without it, a small transfer could allocate leaves × revs_limit ids.
 const maxJoinedPathBytes = 64 << 20
@@ -89,6 +91,11 @@ func (m *merger) pruneAddedPaths(maxAncestors int) {
 // extendLocalPath extends local if source continues below its root.
 func (m *merger) extendLocalPath(local *branch, source path, maxAncestors int) {
 	p := local.getPath()
+	if whole := source.ancestors.takeWhole().takeNewest(p.ancestors.count); !local.isRemoved() && source.tip == local.ID && whole.count > p.ancestors.takeWhole().count {
+		m.state.setAncestors(local, ancestorList{slices.Concat(whole.data, p.ancestors.skipNewest(whole.count).data), p.ancestors.count})
+		m.result.PathsExtended, p = true, local.getPath()
+		m.noteChangedPath(local)
+	}
 	if local.isRemoved() || !p.canGrow(maxAncestors) || m.joinableBytes <= 0 ||
 		source.getRootGeneration() >= p.getRootGeneration() || source.tip.generation < p.getRootGeneration() {
 		return

@@ -47,3 +47,12 @@ func (d *Database) ListShortPaths(limit int) (requests []TransferRequest, _ erro
 	}
 	return nil, d.PutMetadataLazily(MetadataEntry{Key: shortPathKey})
 }
+
+// ScheduleWholePaths starts the pass once, to replace abbreviated ancestors.
+func (d *Database) ScheduleWholePaths() error {
+	const scheduledKey = "whole-paths"
+	if value, err := d.GetMetadata(scheduledKey); err != nil || value != nil {
+		return err
+	}
+	return d.PutMetadata(buildPositionEntry(shortPathKey, ""), MetadataEntry{scheduledKey, []byte("1")})
+}
