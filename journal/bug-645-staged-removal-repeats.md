@@ -8,3 +8,7 @@ A state would then be small, because the have set has changed. The removal of a 
 and the ordinary one breaks before its last. Other documents are not delayed.
 
 **Open.** With default frames it should need thousands of writer ids; that was not run. A fix could skip the second request if the removal has changed nothing.
+
+**An attempt** let the sender rebuild a retained removal, and report it as current if its bytes are the same. The tablet then settled after each transfer, and without that change it had not after 3 MB.
+It was not kept, because the test still fails. On that link one transfer takes about 150 KB, above the test's limit, and the next session at once probes the document again, so the status is caught up only for an instant.
+A whole fix needs a probe that does not unsettle the pull, or a removal that omits a version vector which the client already has.

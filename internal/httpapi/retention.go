@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"encoding/hex"
+	"io"
 	"net/http"
 	"strconv"
 
@@ -33,12 +34,28 @@ func (h *syncHandler) putRetention() error {
 	if keyError != nil || timeError != nil {
 		return newBadRequestError("Expected `key` in hexadecimal and `time` in Unix seconds.")
 	}
+	retention := store.Retention{Key: key, Seconds: seconds}
 	body, err := h.openBody(document.MaxAttachmentBytes)
-	if err == nil {
-		err = h.server.node.ImportRetention(h.request.Context(), h.handle, store.Retention{Key: key, Seconds: seconds}, body)
-	}
 	if err != nil {
+		return err
+	} else if h.query.Has("length") || h.query.Has("offset") {
+		return h.putRetentionPart(retention, body)
+	}
+	if err := h.server.node.ImportRetention(h.request.Context(), h.handle, retention, body); err != nil {
 		return err
 	}
 	return h.sendOK(http.StatusCreated)
+}
+
+func (h *syncHandler) putRetentionPart(retention store.Retention, part io.Reader) error {
+	length, lengthError := strconv.ParseInt(h.query.Get("length"), 10, 64)
+	offset, offsetError := strconv.ParseInt(h.query.Get("offset"), 10, 64)
+	if lengthError != nil || offsetError != nil || offset < 0 || offset > length || length > document.MaxAttachmentBytes {
+		return newBadRequestError("Expected `length` up to %d and `offset` up to `length`.", document.MaxAttachmentBytes)
+	}
+	progress, err := h.server.node.ImportRetentionPart(h.request.Context(), h.handle, retention, length, offset, part)
+	if err != nil {
+		return err
+	}
+	return h.sendJSON(http.StatusOK, progress)
 }

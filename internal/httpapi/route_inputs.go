@@ -131,7 +131,7 @@ var routeInputs = map[string]routeInput{
 	"GET /{db}/_attachment":       {parameters: parameterTypes{"id": textType, "sha256": textType, "length": integerType, "offset": integerType, "channel": textType, "retained_after": textType, "report": integerType, "replicated": textType, "known": textType, "peer": textType, "forward": newEnumType("true", "false")}},
 	"POST /{db}/_rollback_report": {parameters: parameterTypes{"epoch": textType, "proof": textType, "dropped": newEnumType("true", "false")}},
 	"POST /{db}/_retained":        {readsBody: true},
-	"PUT /{db}/_retained":         {parameters: parameterTypes{"key": textType, "time": integerType}, readsBody: true},
+	"PUT /{db}/_retained":         {parameters: parameterTypes{"key": textType, "time": integerType, "length": integerType, "offset": integerType}, readsBody: true},
 	"PUT /{db}/_pins/{id}":        {parameters: parameterTypes{"attachment": textType}},
 	"DELETE /{db}/_pins/{id}":     {parameters: parameterTypes{"attachment": textType}},
 	"GET /{db}/_devices":          {parameters: deviceParameters},

@@ -2,6 +2,8 @@ package node_test
 
 import (
 	"fmt"
+	"math"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -159,6 +162,35 @@ func TestDocumentsArriveOnShortConnectionsAfterAPause(t *testing.T) {
 			time.Sleep(3 * time.Minute)
 			target.requireDocumentCount(documentCount + 1)
 		})
+	})
+}
+
+func TestRefusalsAddNoWorkToALaterEditOfADepot(t *testing.T) {
+	knownbug.ExpectFailure(t, 1240, "allocations for one edit after")
+	const refusalCount, maxRatio = 1000, 3
+	runResumeTest(t, func(f *resumeFixture) {
+		depot := f.addSubscriber("depot", node.RoleDepot, "hub", crewChannels, crewChannels)
+		// The minimum omits the rounds of retries.
+		countAllocations := func() uint64 {
+			time.Sleep(3 * time.Minute)
+			minCount := uint64(math.MaxUint64)
+			for range 5 {
+				var before, after runtime.MemStats
+				runtime.ReadMemStats(&before)
+				depot.edit("order", "crew")
+				time.Sleep(3 * time.Second)
+				runtime.ReadMemStats(&after)
+				minCount = min(minCount, after.Mallocs-before.Mallocs)
+			}
+			return minCount
+		}
+		firstCount := countAllocations()
+		depot.writeMany(f.generateIDs(refusalCount, 0), "other")
+		laterCount := countAllocations()
+		depot.requireBacklog(refusalCount, refusalCount)
+		if laterCount > maxRatio*firstCount {
+			t.Errorf("%d allocations for one edit after %d refusals, and %d before them", laterCount, refusalCount, firstCount)
+		}
 	})
 }
 

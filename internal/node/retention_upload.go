@@ -2,8 +2,10 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -23,12 +25,28 @@ import (
 // minRetentionUploadRate, in bytes per second, extends the timeout of an upload.
 const minRetentionUploadRate = 2000
 
+var errRetentionIncomplete = errors.New("the server has stored only a part of the attachment")
+
 // ImportRetention is Handle.ImportRetention. Content implies on-demand nodes, unlike a former channel, which every hub records.
 func (n *Node) ImportRetention(ctx context.Context, handle *store.Handle, retention store.Retention, content io.Reader) error {
 	if err := handle.ImportRetention(ctx, retention, content); err != nil {
 		return err
 	}
 	return n.noteImportedRetentions(handle.Database(), retention)
+}
+
+// ImportRetentionPart is ImportRetention for Handle.ImportRetentionPart.
+func (n *Node) ImportRetentionPart(ctx context.Context, handle *store.Handle, retention store.Retention, length, offset int64, part io.Reader) (RetentionProgress, error) {
+	sentBytes, err := handle.ImportRetentionPart(ctx, retention, length, offset, part)
+	if err == nil && sentBytes == length {
+		err = n.noteImportedRetentions(handle.Database(), retention)
+	}
+	return RetentionProgress{sentBytes}, err
+}
+
+// RetentionProgress is the response to a PUT /{db}/_retained with a length. The retention is stored once Offset is that length.
+type RetentionProgress struct {
+	Offset int64 `json:"offset"`
 }
 
 func (n *Node) noteImportedRetentions(database *store.Database, retentions ...store.Retention) error {
@@ -110,11 +128,29 @@ func (l *link) uploadRetention(ctx context.Context, serverURL string, retention 
 	} else if err != nil {
 		return err
 	}
-	query := url.Values{"key": {hex.EncodeToString(retention.Key)}, "time": {fmt.Sprint(retention.Seconds)}}
-	return l.sendRetentionRequest(ctx, http.MethodPut, serverURL, query, io.NewSectionReader(content, 0, content.Size()), nil)
+	length := content.Size()
+	sendPart := func(offset, byteCount int64) (progress RetentionProgress, err error) {
+		query := url.Values{"key": {hex.EncodeToString(retention.Key)}, "time": {fmt.Sprint(retention.Seconds)}, "length": {fmt.Sprint(length)}, "offset": {fmt.Sprint(offset)}}
+		err = l.sendRetentionRequest(ctx, http.MethodPut, serverURL, query, io.NewSectionReader(content, offset, byteCount), &progress)
+		return progress, err
+	}
+	// An empty part asks where to continue, and gets a refusal before any content is sent.
+	for previousOffset, failure := int64(-1), errRetentionIncomplete; ; {
+		progress, err := sendPart(0, 0)
+		if err != nil || progress.Offset == length {
+			return err
+		} else if progress.Offset <= previousOffset || progress.Offset > length {
+			return failure
+		}
+		previousOffset = progress.Offset
+		if progress, err = sendPart(previousOffset, length-previousOffset); err == nil && progress.Offset == length {
+			return nil
+		}
+		failure = cmp.Or(err, errRetentionIncomplete)
+	}
 }
 
-// sendRetentionRequest decodes the response into reply, unless that is nil.
+// sendRetentionRequest decodes the response into reply.
 func (l *link) sendRetentionRequest(ctx context.Context, method, serverURL string, query url.Values, body *io.SectionReader, reply any) error {
 	ctx, cancel := context.WithTimeout(ctx, retentionPageTimeout+time.Duration(body.Size()/minRetentionUploadRate)*time.Second)
 	defer cancel()

@@ -13,6 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/portmere/coppice/internal/binread"
+	"github.com/portmere/coppice/internal/blob"
+	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store/layout"
 )
 
@@ -128,11 +130,8 @@ func (h *Handle) matchRetention(ctx context.Context, retention Retention) (isMat
 // For a former channel, it only proves that a depot has what that channel's readers may then download.
 func (h *Handle) ImportRetention(ctx context.Context, retention Retention, content io.Reader) error {
 	d := h.database
-	key, err := retention.decodeKey()
-	if err := cmp.Or(h.checkRetentionSender(), err); err != nil {
-		return err
-	}
-	if err := d.readLocked(key.id, func(_ *reader, pointer *layout.Header) error { return h.checkRetentionWrite(key, pointer) }); err != nil {
+	key, err := h.checkRetentionImport(retention)
+	if err != nil {
 		return err
 	}
 	sha := key.sha
@@ -153,8 +152,61 @@ func (h *Handle) ImportRetention(ctx context.Context, retention Retention, conte
 	if sha != key.sha {
 		return fmt.Errorf("%w: the retained attachment of %q has the SHA-256 %x, expected %x", ErrInvalidArgument, key.id, sha, key.sha)
 	}
-	if err = d.storeSentRetention(ctx, retention); err == nil && key.hasContent {
-		err = d.clearMissingMarker(key.id, sha)
+	return d.finishRetentionImport(ctx, retention, key)
+}
+
+// ImportRetentionPart is ImportRetention for content of length bytes that may take several calls. It appends part if offset
+// is the number of bytes that h has sent so far, and returns the new number. Once that is length, the retention is stored.
+func (h *Handle) ImportRetentionPart(ctx context.Context, retention Retention, length, offset int64, part io.Reader) (sentBytes int64, err error) {
+	key, err := h.checkRetentionImport(retention)
+	if err != nil {
+		return 0, err
+	}
+	// The lease is not that of the document, whose merges would end it.
+	leaseID, attachment := string(retention.Key), revtree.Attachment{SHA256: key.sha, Length: length, RequiresProof: true}
+	upload, err := h.ResumeDownload(leaseID, attachment)
+	if busy, isBusy := errors.AsType[*blob.BusyError](err); isBusy {
+		busy.Holder.Interrupt() // The server may not have noticed yet that an earlier request has broken.
+		upload, err = h.ResumeDownload(leaseID, attachment)
+	}
+	if err != nil {
+		return 0, err
+	}
+	defer h.database.blobs.Protect(key.sha)()
+	if upload != nil {
+		defer upload.Close()
+		upload.AllowInterrupt(func() {})
+		if upload.Offset() == offset {
+			_, err = io.Copy(upload, part)
+		}
+		if err != nil || upload.Offset() < length {
+			return upload.Offset(), err
+		}
+		release, err := upload.Commit()
+		if errors.Is(err, blob.ErrDigestMismatch) {
+			return 0, fmt.Errorf("%w: the retained attachment of %q: %w", ErrInvalidArgument, key.id, err)
+		} else if err != nil {
+			return 0, err
+		}
+		release()
+	}
+	defer h.ReleaseDownloads(leaseID)
+	return length, h.database.finishRetentionImport(ctx, retention, key)
+}
+
+func (h *Handle) checkRetentionImport(retention Retention) (retentionKey, error) {
+	key, err := retention.decodeKey()
+	if err := cmp.Or(h.checkRetentionSender(), err); err != nil {
+		return key, err
+	}
+	return key, h.database.readLocked(key.id, func(_ *reader, pointer *layout.Header) error { return h.checkRetentionWrite(key, pointer) })
+}
+
+// finishRetentionImport follows the verification of the content.
+func (d *Database) finishRetentionImport(ctx context.Context, retention Retention, key retentionKey) error {
+	err := d.storeSentRetention(ctx, retention)
+	if err == nil && key.hasContent {
+		err = d.clearMissingMarker(key.id, key.sha)
 	}
 	return cmp.Or(err, d.WaitUntilDurable())
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"strings"
@@ -60,6 +61,38 @@ func TestDepotUploadsOnlyRetentionsThatItsGrantsCover(t *testing.T) {
 		if actual := isMatched(); actual != (test.expected == nil) {
 			t.Errorf("%s: matched = %t after the upload, expected %t", test.name, actual, !actual)
 		}
+	}
+}
+
+func TestRetentionUploadContinuesAfterARestart(t *testing.T) {
+	const content = "pixels"
+	photo := revtree.Attachment{SHA256: sha256.Sum256([]byte(content))}
+	for _, channel := range []string{"", "crew"} {
+		f := newFixture(t)
+		f.put("own", "text", "crew")
+		retention := buildRetention(photo, "own", channel)
+		getDepot := func() *Handle {
+			return f.db.WithAccess(Access{Name: "depot", Read: []string{"crew"}, Write: []string{"crew"}, Tier: TierDepot})
+		}
+		sendPart := func(offset int64, part string, expectedBytes int64, expectedError error) {
+			t.Helper()
+			sentBytes, err := getDepot().ImportRetentionPart(t.Context(), retention, int64(len(content)), offset, strings.NewReader(part))
+			if sentBytes != expectedBytes || !errors.Is(err, expectedError) {
+				t.Fatalf("ImportRetentionPart(%d, %q) = %d, %v; expected %d, %v", offset, part, sentBytes, err, expectedBytes, expectedError)
+			}
+			stored, err := f.db.GetMetadata(string(retention.Key))
+			require.NoError(t, err)
+			requireEqual(t, "is stored", stored != nil, sentBytes == int64(len(content)))
+		}
+		sendPart(0, "pixelz", 0, ErrInvalidArgument)
+		sendPart(0, "pix", 3, nil)
+		f.reopen()
+		sendPart(0, "", 3, nil)
+		sendPart(4, "ls", 3, nil)
+		sendPart(3, "els", 6, nil)
+		requireEqual(t, "lease count", f.db.blobIndex.leases.count.Load(), 0)
+		_, err := getDepot().ImportRetentionPart(t.Context(), buildRetention(photo, "own", "other"), int64(len(content)), 0, strings.NewReader(""))
+		require.ErrorIs(t, err, ErrForbidden)
 	}
 }
 
