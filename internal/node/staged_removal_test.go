@@ -6,12 +6,10 @@ import (
 
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/test/bubbletest"
-	"github.com/portmere/coppice/test/knownbug"
 )
 
 // The removal has about 1,900 bytes, which no connection carries after its handshake. Frames of one byte make it a staged transfer.
 func TestTabletCatchesUpOnShortConnectionsWhileItRetainsADocument(t *testing.T) {
-	knownbug.ExpectFailure(t, 645, "the tablet is not caught up")
 	const writerCount, connectionBytes, maxReceivedBytes = 150, 1500, 100_000
 	bubbletest.Run(t, func(t *testing.T) {
 		f := newFleet(t)

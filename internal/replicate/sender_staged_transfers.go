@@ -48,7 +48,7 @@ func (s *fetchServer) openStagedTransfer(f *outgoingFetch, chunk *protocol.Chunk
 	if f.Offset > 0 && s.canReadDocument(f.ID) {
 		s.retention.loadRetainedStagedTransfer(f, stagedTransfer)
 	}
-	chunk.IsRetained = stagedTransfer.isStored
+	chunk.IsRetained = stagedTransfer.isStored && !s.isCurrentRemoval(f.Fetch)
 	switch {
 	case stagedTransfer.isStored:
 		delete(s.retention.sentStagedTransfers, stagedTransfer.key)
@@ -78,6 +78,26 @@ func (s *fetchServer) openStagedTransfer(f *outgoingFetch, chunk *protocol.Chunk
 	s.retention.retainStagedTransfer(f)
 	stagedTransfer.content = nil
 	return stagedTransfer.storeError
+}
+
+// isCurrentRemoval tells that fetch continues a removal that would have the same bytes now. The peer requests a retained
+// copy again after its merge. That brings a small state, because the have set has changed, but the same removal.
+func (s *fetchServer) isCurrentRemoval(fetch *protocol.Fetch) bool {
+	isRemoved := false
+	_ = s.options.Handle.View(fetch.ID, func(current *store.Document) error {
+		isRemoved = s.isOutsideSubscription(current.State.CurrentChannels())
+		return nil
+	})
+	if !fetch.IsState || !isRemoved {
+		return false
+	}
+	var haveSetRequest protocol.Chunk
+	haveSet := s.assembleHaveSet(fetch, &haveSetRequest)
+	if haveSetRequest.NeedsHaveSet {
+		return false
+	}
+	current, err := s.buildStateStagedTransfer(&outgoingFetch{Fetch: fetch}, haveSet)
+	return err == nil && current.SHA256 == fetch.SHA256
 }
 
 // readStagedTransferChunk sets the data of chunk to the next bytes of stagedTransfer.
