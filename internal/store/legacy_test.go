@@ -254,10 +254,37 @@ func TestMigratedMoveHoldsAfterThePullOfARestatement(t *testing.T) {
 }
 
 func TestMoveOfAnOldTabletHoldsAfterThePullOfARestatement(t *testing.T) {
-	knownbug.ExpectFailure(t, 1265, "stored number = 0, expected 1")
-	hub, tablet := pullRestatement(t, "other")
-	require.NoError(t, pushAlteredState(t, tablet, hub.db.WithAccess(moverAccess), buildLegacyAlteration(nil)))
-	hub.requireAssignment(1, "other")
+	_ = knownbug.ExpectFailure
+	for _, targetChannel := range []string{"other", "site"} {
+		t.Run(targetChannel, func(t *testing.T) {
+			hub, tablet := pullRestatement(t, targetChannel)
+			require.NoError(t, pushAlteredState(t, tablet, hub.db.WithAccess(moverAccess), buildLegacyAlteration(nil)))
+			hub.requireAssignment(1, targetChannel)
+		})
+	}
+}
+
+// Each hub overrules another former holder's move, and so writes the same restatement.
+func TestOldTabletDoesNotReviveAMoveThatAnotherHubHasOverruled(t *testing.T) {
+	first, second := newHub(t), newHub(t)
+	movers := map[string]*fixture{"other": newFixture(t), "office": newFixture(t)}
+	first.put("a", "1", "site")
+	for _, mover := range movers {
+		copyDocument(t, first.Handle, mover.Handle, "a", true)
+	}
+	first.put("a", "reassigned", "crew")
+	copyDocument(t, first.Handle, second.Handle, "a", false)
+	for channel, hub := range map[string]*fixture{"other": first, "office": second} {
+		movers[channel].put("a", "moved", channel)
+		access := Access{Name: channel, Read: []string{"site"}, Write: []string{"site", channel}}
+		alter := buildLegacyAlteration(map[string]uint64{channel: 2*routing.HubStep + 2})
+		require.NoError(t, pushAlteredState(t, movers[channel], hub.db.WithAccess(access), alter))
+		hub.requireAssignment(routing.HubStep, "crew")
+	}
+	carrier := newFixture(t)
+	copyDocument(t, first.Handle, carrier.Handle, "a", true)
+	require.NoError(t, pushAlteredState(t, carrier, second.db.WithAccess(moverAccess), buildLegacyAlteration(nil)))
+	second.requireAssignment(routing.HubStep, "crew")
 }
 
 // The hub has regained the document from a tablet that may not write its first channel, so its history lacks that channel.
