@@ -51,6 +51,7 @@ One run before and 50 after of `TestReplicatedRemovalsCostNoRoundTripAtAnotherUp
 - Through a depot that never saw the move, the order returns once that depot's upstream has answered. A one-shot sync can end before that, and report `caught_up`.
 - A tablet before 0.6.0 sends no such offers, so it still lacks the order.
 - A hub that alone has lost the move, and serves without its peer, returns the order until it has caught up. It already did that for a tablet whose checkpoint the restore had voided.
+- A tester model tried stale servers of each kind, and found that this fix causes [bug 1540](bug-1540-stale-upstream-returns-a-dropped-order.md).
 
 ## Tests
 

@@ -108,6 +108,32 @@ func TestSyncIsNotCaughtUpWhileADepotDisputesARemoval(t *testing.T) {
 	})
 }
 
+func TestDepotBehindAStaleDepotDoesNotReturnADroppedDocument(t *testing.T) {
+	knownbug.ExpectFailure(t, 1540, `tablet holds generations [1] of "order", expected []`)
+	runWithTwoHubs(t, func(t *testing.T, f *fleet, hub1, _ *member) {
+		staleDepot := f.add("stale-depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub-1"), Channels: []string{"crew"}})
+		f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("stale-depot"), Channels: []string{"crew"}})
+		tablet := f.addTablet("tablet", "crew", "depot")
+		hub1.edit("order", "crew")
+		time.Sleep(time.Minute)
+		tablet.sync()
+		tablet.requireGenerations("order", 1)
+		staleDepot.setLink("crew", "unreachable")
+		waitUntilQuiescent()
+		hub1.edit("order", "other")
+		waitUntilQuiescent()
+		tablet.setUpstream("hub-1")
+		tablet.sync()
+		tablet.requireDocumentCount(0)
+
+		tablet.setUpstream("depot")
+		tablet.sync()
+		time.Sleep(time.Minute)
+		tablet.sync()
+		tablet.requireGenerations("order")
+	})
+}
+
 func TestReplicatedRemovalsCostNoRoundTripAtAnotherUpstream(t *testing.T) {
 	const orderCount, removedCount = 100, 50
 	runResumeTest(t, func(f *resumeFixture) {
