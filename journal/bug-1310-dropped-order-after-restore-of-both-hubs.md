@@ -1,6 +1,6 @@
 # Bug 1310: a tablet lacks an order after a restore of both hubs
 
-Fixed in part: [two cases remain open](#what-remains). A tester model found it with a random test of roaming tablets on separate processes, and reduced it to `1310_dropped_order_after_restore.py`.
+Open: its fix was reverted. A tester model found it with a random test of roaming tablets on separate processes, and reduced it to `1310_dropped_order_after_restore.py`.
 
 ## How it shows
 
@@ -17,9 +17,12 @@ It passes if the tablet returns to that server, and if only one hub loses a move
 
 The tablet's checkpoint with the second server precedes the backup, so it is still valid, and is past the order.
 With one hub, the tablet [offers its removals to its other upstreams](residency.md#a-removal-that-a-restore-undoes), which then repeat the state.
-`selectDigest` did that only for `IsRemovedBySingleCopy`.
+`selectDigest` does that only for `IsRemovedBySingleCopy`.
 
-## Fix
+## The fix that was reverted
+
+Commit 87059428 has it. It caused [bug 1540](bug-1540-stale-upstream-returns-a-dropped-order.md), which takes only a partition, whereas this bug takes the restore of every hub.
+A lagging server cannot tell that it lags, so only a server that knows of a restore may dispute a removal. That is the last option below.
 
 A subscriber offers the removals that two hubs have confirmed too, once to each other upstream, with `ReplicatedRemovalDigest`. That digest tells the server that there is no state to request.
 A hub that holds the document in the subscribed channels repeats it in its feed, and requests the offer. The client then requests the state, so the same sync returns it.
@@ -46,15 +49,12 @@ One run before and 50 after of `TestReplicatedRemovalsCostNoRoundTripAtAnotherUp
 | The first one with the other hub | 478 | 1,447 to 1,457 |
 | The next one | 472 | 472 to 482 |
 
-## What remains
+## What that fix left open
 
 - Through a depot that never saw the move, the order returns once that depot's upstream has answered. A one-shot sync can end before that, and report `caught_up`.
 - A tablet before 0.6.0 sends no such offers, so it still lacks the order.
 - A hub that alone has lost the move, and serves without its peer, returns the order until it has caught up. It already did that for a tablet whose checkpoint the restore had voided.
-- A tester model tried stale servers of each kind, and found that this fix causes [bug 1540](bug-1540-stale-upstream-returns-a-dropped-order.md).
 
 ## Tests
 
-`TestRestoreOfBothHubsReturnsADocumentThatWasDroppedElsewhere` and `TestRestoreOfBothHubsReturnsADocumentThroughADepotThatMissedTheMove` fail without the fix.
-`TestSyncIsNotCaughtUpWhileADepotDisputesARemoval` is the expected failure of the depot's case.
-The script passes on separate processes, and 2,000 new seeds of the simulation, from 146000001, pass.
+`TestRestoreOfBothHubsReturnsADocumentThatWasDroppedElsewhere`, `TestRestoreOfBothHubsReturnsADocumentThroughADepotThatMissedTheMove` and `TestSyncIsNotCaughtUpWhileADepotDisputesARemoval` are expected to fail.

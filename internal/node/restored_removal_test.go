@@ -36,6 +36,7 @@ func TestRestoreReturnsADocumentThatWasReassignedDuringASync(t *testing.T) {
 }
 
 func TestRestoreOfBothHubsReturnsADocumentThatWasDroppedElsewhere(t *testing.T) {
+	knownbug.ExpectFailure(t, 1310, `tablet holds generations [] of "order", expected [1]`)
 	runWithTwoHubs(t, func(t *testing.T, f *fleet, hub1, hub2 *member) {
 		tablet := f.addTablet("tablet", "crew", "hub-1", "hub-2")
 		hub1.edit("order", "crew")
@@ -85,6 +86,7 @@ func (f *fleet) undoMoveThatDepotMissed(hub1, hub2 *member) (tablet *member) {
 }
 
 func TestRestoreOfBothHubsReturnsADocumentThroughADepotThatMissedTheMove(t *testing.T) {
+	knownbug.ExpectFailure(t, 1310, `tablet holds generations [] of "order", expected [1]`)
 	runWithTwoHubs(t, func(t *testing.T, f *fleet, hub1, hub2 *member) {
 		tablet := f.undoMoveThatDepotMissed(hub1, hub2)
 		tablet.sync() // The depot asks its hub before it repeats the state.
@@ -108,8 +110,8 @@ func TestSyncIsNotCaughtUpWhileADepotDisputesARemoval(t *testing.T) {
 	})
 }
 
+// Bug 1540.
 func TestDepotBehindAStaleDepotDoesNotReturnADroppedDocument(t *testing.T) {
-	knownbug.ExpectFailure(t, 1540, `tablet holds generations [1] of "order", expected []`)
 	runWithTwoHubs(t, func(t *testing.T, f *fleet, hub1, _ *member) {
 		staleDepot := f.add("stale-depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub-1"), Channels: []string{"crew"}})
 		f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("stale-depot"), Channels: []string{"crew"}})

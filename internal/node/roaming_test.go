@@ -176,7 +176,7 @@ func TestRoamingTabletKeepsItsDeltasIfTheFeedEndsWithHeldStates(t *testing.T) {
 			heldIDs = append(heldIDs, formatOrderID(index))
 		}
 		h.replaceSecond()
-		_, err := h.second.getDatabase().WithAccess(store.FullAccess).DisputeRemovals(heldIDs, nil, true)
+		err := h.second.getDatabase().WithAccess(store.FullAccess).DisputeRemovals(heldIDs, nil, true)
 		require.NoError(t, err)
 		time.Sleep(time.Minute)
 		return "second"

@@ -122,10 +122,6 @@ type Offer struct {
 	Digest uint64
 }
 
-// ReplicatedRemovalDigest is the Offer.Digest of a document that a subscriber has dropped on the confirmation of two hubs.
-// It requires CapabilityVersion6. The subscriber has no state to send: a server requests it only to make the subscriber request the server's.
-const ReplicatedRemovalDigest uint64 = 1<<64 - 1
-
 // Offers is one page of the feed. Every page is answered by exactly one Request.
 type Offers struct {
 	Offers []Offer

@@ -163,7 +163,6 @@ func (r *receiver) startFeed(ctx context.Context, message *protocol.Subscribe) (
 			r.hasHint = true
 		}
 	}
-	r.lacksPullCheckpoint = r.checkpoint.storedKey == ""
 	if r.hasHint || !hasPosition(r.checkpoint.cursors) {
 		r.checkpoint.recordsDigests = r.isClient && r.local.Sends && !r.local.Peer && r.local.DocumentCount > 0
 		if r.checkpoint.recordsDigests {

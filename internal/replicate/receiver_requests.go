@@ -184,8 +184,7 @@ func (q *requestQueue) selectRequestItems(ctx context.Context, offers []protocol
 		q.checkpoint.recordMention(offer.ID, offer.Digest)
 		compared[i] = store.Offer{ID: offer.ID, Digest: revtree.Digest(offer.Digest)}
 	}
-	repeatedIDs, err := q.disputeRemovals(offers)
-	if err != nil {
+	if err := q.disputeRemovals(offers); err != nil {
 		return nil, err
 	}
 	comparisons, err := q.compareOffers(ctx, compared)
@@ -202,8 +201,6 @@ func (q *requestQueue) selectRequestItems(ctx context.Context, offers []protocol
 		id := offers[i].ID
 		// A subscriber may still have the state of a removal that it offers.
 		switch isRemovalOfAbsent := offers[i].Digest == 0 && !q.servesSubscriber() && !comparison.Held && !isRequested(id); {
-		case offers[i].Digest == protocol.ReplicatedRemovalDigest && q.servesSubscriber() && !repeatedIDs[id]:
-			// The subscriber has no state, and this node has none for it yet.
 		case comparison.HasGap && q.mayCloseGaps() && q.checkpoint.deferred[id].code == "" && !isRequested(id):
 			q.retries.requestFingerprints(id, nil)
 		case comparison.Equal || isRemovalOfAbsent:

@@ -159,7 +159,7 @@ func (f *feedScanner) extendPage(ctx context.Context, page *outgoingPage) error 
 		} else if digest, isOffered := f.selectDigest(entry); isOffered {
 			// Only a delta can omit the body of a leaf that has gained a dot.
 			isAmended := f.push != nil && slices.Contains(f.amendedOrigins, entry.Origin)
-			isPushed := (f.isPushing || isAmended) && digest != 0 && !entry.Dropped && f.isLackedByPeer(entry)
+			isPushed := (f.isPushing || isAmended) && digest != 0 && f.isLackedByPeer(entry)
 			page.isPushed = page.isPushed || isPushed
 			isConflict := isPushed && idHashes(f.push.Edits).contains(entry.ID)
 			_, heldGeneration := f.manifest.findState(entry)
@@ -221,8 +221,6 @@ func (f *feedScanner) selectDigest(entry *store.Entry) (digest uint64, isOffered
 		return 0, true
 	case entry.IsRemovedBySingleCopy && f.local.Subscribed && !slices.Contains(f.peerOrigins, entry.Origin):
 		return 0, true
-	case entry.Dropped && f.offersReplicatedRemovals() && !slices.Contains(f.peerOrigins, entry.Origin):
-		return protocol.ReplicatedRemovalDigest, true
 	case entry.Dropped:
 		return 0, f.canReportDiscard() && f.database.HasDiscarded(entry.ID)
 	case !f.isClient && followsDiscards(f.peer), f.push != nil && f.push.Hint > 0:

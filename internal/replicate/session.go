@@ -62,8 +62,6 @@ type session struct {
 	documentFilter *DocumentFilter
 	// hasHint tells that the client's pull starts from a hint. It is set before senderStart is closed.
 	hasHint bool
-	// lacksPullCheckpoint tells that this node has stored no position in the peer's feed. It is also set before senderStart is closed.
-	lacksPullCheckpoint bool
 	// prefersCheckpoint makes a client propose a checkpoint even if it has a further hint.
 	prefersCheckpoint bool
 	// clientHello is local as a client sends it. channelLists is what the Hello of this node replaced with a digest, or nil.

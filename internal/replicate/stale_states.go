@@ -16,8 +16,8 @@ import (
 // a state whose removal it has already passed in another upstream's feed. It offers that state to the
 // other upstream, which then repeats the removal.
 //
-// The reverse happens if a restore of all hubs undoes a removal that another upstream never saw, or has lost. So a
-// subscriber also offers its removals, and that upstream repeats the state.
+// The reverse happens if a restore of the only hub undoes a removal that another upstream never saw. So a
+// subscriber also offers such removals, and that upstream repeats the state.
 
 // maxRemovalRepeats bounds how often a session repeats the removal of one document. Two depots that
 // are each other's clients could otherwise answer each other without end.
@@ -55,22 +55,16 @@ func (r *removalRepeater) answerStaleStates(merge *frameMerge) error {
 
 func (s *session) servesSubscriber() bool { return !s.isClient && s.peer.Subscribed }
 
-// offersReplicatedRemovals is false without a checkpoint, because the pull then covers every state of the server.
-func (s *session) offersReplicatedRemovals() bool {
-	return s.local.Subscribed && !s.lacksPullCheckpoint && s.hasCapability(protocol.CapabilityVersion6)
-}
-
 // disputeRemovals precedes the requests for offers, so that no checkpoint passes an unanswered removal.
-// It returns the documents that have entered the feed again.
-func (s *session) disputeRemovals(offers []protocol.Offer) (repeatedIDs map[string]bool, _ error) {
+func (s *session) disputeRemovals(offers []protocol.Offer) error {
 	var ids []string
 	for _, offer := range offers {
-		if (offer.Digest == 0 || offer.Digest == protocol.ReplicatedRemovalDigest) && s.servesSubscriber() {
+		if offer.Digest == 0 && s.servesSubscriber() {
 			ids = append(ids, offer.ID)
 		}
 	}
 	if len(ids) == 0 {
-		return repeatedIDs, nil
+		return nil
 	}
 	return s.options.Handle.DisputeRemovals(ids, s.local.SentChannels, s.local.Role == "hub")
 }
@@ -105,13 +99,8 @@ type staleStates struct {
 }
 
 // recordStaleState notes the state in transfer if the have set of request includes it and more.
-// It also notes a replicated removal, which a hub requests only if it holds the document in the subscribed channels.
 func (e *documentEncoder) recordStaleState(request *store.TransferRequest, transfer *store.Transfer) {
 	if !e.local.Subscribed || len(request.HaveSet) == 0 {
-		return
-	}
-	if removal := transfer.Removal; removal != nil && removal.Confirmed && !removal.IsSingleCopy && e.peer.Role == "hub" {
-		e.addStaleState(store.Offer{ID: request.ID})
 		return
 	}
 	// A malformed have set has no version vector, and a removal no state.
@@ -120,16 +109,11 @@ func (e *documentEncoder) recordStaleState(request *store.TransferRequest, trans
 	if err != nil || !held.Dominates(state.VersionVector()) || state.VersionVector().Dominates(held) {
 		return
 	}
-	e.addStaleState(store.Offer{ID: request.ID, Digest: state.Digest()})
-}
-
-// addStaleState takes an offer with Digest 0 for a removal that the server has disputed.
-func (s *session) addStaleState(offer store.Offer) {
-	s.stale.mutex.Lock()
-	defer s.stale.mutex.Unlock()
-	s.stale.offers = append(s.stale.offers, offer)
-	s.stale.isPending.Store(true)
-	s.receiverWake.Wake()
+	e.stale.mutex.Lock()
+	defer e.stale.mutex.Unlock()
+	e.stale.offers = append(e.stale.offers, store.Offer{ID: request.ID, Digest: state.Digest()})
+	e.stale.isPending.Store(true)
+	e.receiverWake.Wake()
 }
 
 // requestStaleStates queues the stale states that the server's feed has not replaced.
@@ -148,8 +132,7 @@ func (q *requestQueue) requestStaleStates(ctx context.Context) error {
 	}
 	comparisons, err := q.compareOffers(ctx, offers)
 	for index, comparison := range comparisons {
-		isUnchanged := comparison.Equal || offers[index].Digest == 0 && !comparison.Held
-		if id := offers[index].ID; isUnchanged && q.checkpoint.deferred[id].code == "" {
+		if id := offers[index].ID; comparison.Equal && q.checkpoint.deferred[id].code == "" {
 			q.retries.urgentIDs = append(q.retries.urgentIDs, id)
 		}
 	}

@@ -78,13 +78,13 @@ func (r *reader) readOrigin(pointer *layout.Header) (uint64, error) {
 	return 0, err
 }
 
-// DisputeRemovals answers a subscriber of scope that has removed ids on the confirmation of another upstream. If such a
+// DisputeRemovals answers a subscriber of scope that has removed ids on the confirmation of a single hub. If such a
 // document is still in scope here, either this node is stale, or a restore has undone the removal and the subscriber's
 // checkpoint is past the document. So it enters the feed again: at once if isHub, and otherwise when an upstream has
-// answered with a state. The change is durable no later than any write that follows. repeatedIDs has those that entered at once.
-func (h *Handle) DisputeRemovals(ids, scope []string, isHub bool) (repeatedIDs map[string]bool, _ error) {
-	channels, repeatedIDs := h.restrictScope(scope), make(map[string]bool)
-	return repeatedIDs, h.database.updateInBatches(len(ids), new(durabilityPoint),
+// answered with a state. The change is durable no later than any write that follows.
+func (h *Handle) DisputeRemovals(ids, scope []string, isHub bool) error {
+	channels := h.restrictScope(scope)
+	return h.database.updateInBatches(len(ids), new(durabilityPoint),
 		func(index int) (string, int) { return ids[index], 0 },
 		func(t *transaction, index int) (err error) {
 			switch c := t.byID[ids[index]]; {
@@ -92,7 +92,6 @@ func (h *Handle) DisputeRemovals(ids, scope []string, isHub bool) (repeatedIDs m
 			case isHub:
 				err = t.load(c)
 				c.isModified = err == nil && c.loadError == nil
-				repeatedIDs[ids[index]] = c.isModified
 			default:
 				c.refetch.action = refetchDispute
 			}
