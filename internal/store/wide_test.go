@@ -75,13 +75,25 @@ func (f *fixture) checkWideKeyCount(id string) {
 }
 
 // copyRepeatingStale repeats copyDocument after ErrStaleHaveSet, as a session does. Whether a sketch decodes depends on the random writer ids.
+// A server repeats its sketch once (revtree.Options.RepeatsSketch), so only the third attempt of a push lists every leaf.
 func copyRepeatingStale(t testing.TB, source, target *fixture, id string, fromUpstream bool) MergeResult {
 	t.Helper()
 	result := copyDocument(t, source.Handle, target.Handle, id, fromUpstream)
-	if errors.Is(result.Err, revtree.ErrStaleHaveSet) {
+	for attempt := 2; attempt <= 3 && errors.Is(result.Err, revtree.ErrStaleHaveSet); attempt++ {
 		result = copyDocument(t, source.Handle, target.Handle, id, fromUpstream)
 	}
 	return result
+}
+
+func TestPushOfAWideDocumentSucceedsAfterARefusedSketch(t *testing.T) {
+	hub, tablet := newHub(t), newFixture(t)
+	hub.addBranches("wide", 300)
+	copyWideDocument(t, hub, tablet, "wide")
+	for _, leaf := range tablet.getLeaves("wide") {
+		tablet.apply(newEdit("wide", leaf, "edited", "crew"))
+	}
+	require.NoError(t, copyRepeatingStale(t, tablet, hub, "wide", false).Err)
+	requireEqual(t, "leaves", hub.getLeaves("wide"), tablet.getLeaves("wide"))
 }
 
 func copyWideDocument(t testing.TB, source, target *fixture, id string) {
