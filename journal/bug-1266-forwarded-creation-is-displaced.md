@@ -15,3 +15,5 @@ The note is in memory, because the depot's stored request repeats the answer aft
 **Cost.** One more upload for each forwarded push of such an id, and a second record in the quarantine. After a restart of the depot, the author of an accepted push may repeat it in each sync until the displaced record is released or discarded.
 
 **Tests.** `TestAuthorOfAForwardedCreationLearnsThatItIsDisplaced` and the four that follow it in `displacement_test.go`.
+
+A tester model released and discarded the record before and during the repeated upload, and restarted the depot. The author's status was right in each case, and the author of an accepted push repeated it once after a restart. A discard before the author's next sync is followed by a new record.

@@ -9,3 +9,5 @@
 **Fix.** Only a move that the client lacks counts.
 
 **Test.** `TestPullFromALaggingDepotKeepsTheFinalCreationBesideADormantMove`. Other changes had already altered the seed's interleaving. On the commit where it was found, it fails without this fix and passes with it.
+
+A tester model ran two such depots with random moves and partitions. All 253 trees converged, but that check cannot see whether a creation is final. Not tried: a dormant move that only the lagging copy has, which still takes the old path.

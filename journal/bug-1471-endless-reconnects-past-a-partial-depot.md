@@ -14,3 +14,5 @@ The tablet replaces a resumed session that has become steady, and starts again a
 **Cost.** On a link that always breaks early, the first session with the next server may be an ordinary one, as it is after a depot that has caught up.
 
 **Test.** `TestLeavingAPartialServerDoesNotResumeTheNextSession`. The seed passes in the search's configuration.
+
+A tester model wrote constantly behind a partial depot, on links that closed after 20 to 60 kB, and with the hub unreachable. The tablet caught up each time.

@@ -12,3 +12,5 @@ A hub that then started on an empty disk got 431 for its request of such a file,
 **Left.** A sender may still store a retention for an id that has no document. Peers cannot copy it, so they log a warning and retry. That did not delay a recovery.
 
 **Test.** `TestRetentionKeyObeysTheLimitsOfIDsAndChannels`.
+
+A tester model stored ids of 2,048 bytes that need escaping. An empty hub recovered, and the export succeeded. An id of 2,049 bytes got 400.
