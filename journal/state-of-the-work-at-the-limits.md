@@ -23,6 +23,7 @@ At a3e647b6, 44 of 397 scripts failed, on a heavily loaded machine.
 | Commit | Result | Cause |
 |---|---|---|
 | 89be6290 | Failed | Two older product bugs that show only now and then: [1172](bug-1172-level-zero-never-compacts.md) and [1173](bug-1173-empty-hubs-await-a-stopped-peer.md) |
+| 314a656e | Passed | |
 
 The tests that were new at 314a656e passed 25 times each under load, and those of `test/e2e` and `test/security` 10 times, without the race detector. That omits `test/interop`.
 `TestMoveResumesAfterKills` failed once at a load average of 600, because the disk stalled for 7 s and the hub reported that.
@@ -34,6 +35,8 @@ one second of a disk stall at a clock jump, files that a quarantined hidden docu
 
 ## Leads without a bug number
 
+- Bug 1470 probably remains if only the lagging copy has the dormant move.
+- A restored hub whose peer was unreachable still answered 503 after 40 s, although its only depot reached it. So does 0.5.0, and `docs/recovery.md` is ambiguous about it.
 - A proxy's 500 for one document in `_bulk_get` or `_revs_diff`, or its 403 in `_revs_diff`, still ends a `_replicate`.
 - A pull of a feed page with 1.55 million leaves peaks at 2 GiB.
 - A continuous `_replicate` whose feed never reaches its end may never retry what it has set aside.
