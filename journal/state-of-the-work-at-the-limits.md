@@ -23,7 +23,7 @@ At a3e647b6, 44 of 397 scripts failed, on a heavily loaded machine.
 | Commit | Result | Cause |
 |---|---|---|
 | 89be6290 | Failed | Two older product bugs that show only now and then: [1172](bug-1172-level-zero-never-compacts.md) and [1173](bug-1173-empty-hubs-await-a-stopped-peer.md) |
-| 314a656e | Passed | |
+| 314a656e, c11344c7 | Passed | |
 
 The tests that were new at 314a656e passed 25 times each under load, and those of `test/e2e` and `test/security` 10 times, without the race detector. That omits `test/interop`.
 `TestMoveResumesAfterKills` failed once at a load average of 600, because the disk stalled for 7 s and the hub reported that.
@@ -32,6 +32,7 @@ The tests that were new at 314a656e passed 25 times each under load, and those o
 
 A developer model that did not write them read three changes of the simulation's checker, for the seeds 812000369, 813000343 and 21947. Each adds an exemption:
 one second of a disk stall at a clock jump, files that a quarantined hidden document shares, and a quarantine whose only authorized sender has lost its disk. None exempts a loss or a leak.
+A tester model found `hasUnauthorizedForward` broader than that: the disk may be lost before the move, and the depot need only have held it. It could hide a wrong quarantine.
 
 ## Leads without a bug number
 
