@@ -5,9 +5,11 @@
 **How it shows.** A depot with a continuous link starts on an empty disk. A proxy passes the connection for the credentials, and resets those for the orders.
 The depot is then up, and answers 404 to a tablet's token for an order that its hub holds. If the proxy passes only a connection for the orders, or all of them, every answer is right or 503.
 
-**Cause.** `hasNeverSynced` assumes that a continuous link has asked its upstreams once the credentials have arrived. Each database has its own connection, so that may not hold.
+**Cause.** `hasNeverSynced` assumed that a continuous link has asked its upstreams once the credentials have arrived. Each database has its own connection, so that may not hold.
 
-**Open; no code was tried.** The depot would have to record that the database was created while the credentials were empty, because one that is added later must work offline.
-The refusal must also end if the upstreams lack that database.
+**Fix.** A depot stores a marker in a database whose link first starts while the credentials are empty. Until its first catch-up, that database refuses listings and the absence of a document,
+and tells its clients that it may lack any. The marker is also deleted once every upstream has answered that it lacks the database. A link that is added later gets none, and works offline.
 
-**Test.** `TestEmptyDepotThatHasOnlyItsCredentialsDeniesNoDocument` is expected to fail.
+**Cost.** If one upstream lacks the database and another is down, those answers stay 503 until it returns, or until `override-recovery`. Creations work meanwhile.
+
+**Tests.** `TestEmptyDepotThatHasOnlyItsCredentialsDeniesNoDocument` on real processes, and `TestEmptyDepotDeniesDocumentsOnlyOfANewDatabase`.

@@ -18,6 +18,10 @@ import (
 // Local writes, such as a hub's signing keys, then cannot make it look complete after a restart.
 const emptyKey = "link/empty"
 
+// emptyDiskKey accompanies emptyKey if the credentials were empty too, so that the database may be older than the disk.
+// It is also deleted once every server of the link has answered that it lacks the database.
+const emptyDiskKey = "link/empty-disk"
+
 var (
 	errCredentialsStale   = errors.New("the server cannot tell whether the credential was revoked")
 	errCredentialsCurrent = errors.New("the server has caught up; reconnect for full access")
@@ -205,7 +209,7 @@ func (g *gate) storeAction(event readiness.Event, action readiness.Action) error
 		if g.isShardGate() && g.link.awaitsCompletion() {
 			return nil
 		}
-		if err := g.database.PutMetadata(store.MetadataEntry{Key: emptyKey}, store.MetadataEntry{Key: copiedKey}); err != nil {
+		if err := g.database.PutMetadata(store.MetadataEntry{Key: emptyKey}, store.MetadataEntry{Key: emptyDiskKey}, store.MetadataEntry{Key: copiedKey}); err != nil {
 			return err
 		}
 		// A hub of a new fleet catches up on an empty database, and has lost nothing. Nor has the target of a move.

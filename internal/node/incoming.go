@@ -120,7 +120,7 @@ func (n *Node) startSession(ctx context.Context, cancel context.CancelCauseFunc,
 		options.Coverage = (*protocol.Coverage)(n.GetVerdict(name).Coverage)
 	}
 	unrecoveredSources, _ := handle.Database().UnrecoveredSources()
-	options.MayLackAnyDocument = n.GetVerdict(name).Documents == readiness.ServeHeld
+	options.MayLackAnyDocument = n.GetVerdict(name).Documents == readiness.ServeHeld || n.hasNeverSynced(name)
 	options.MayLackDocuments = unrecoveredSources != nil || options.MayLackAnyDocument || n.GetVerdict(name).AwaitsWitness
 	options.OnHello, options.OnAcknowledgement, options.OnProgress = s.handleHello, s.handleAcknowledgement, s.handleProgress
 	options.OnSubscribe, options.StartNotices, options.OnUnconfirmedRemovals = s.handleSubscribe, s.startNotices, s.handleUnconfirmedRemovals

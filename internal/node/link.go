@@ -61,6 +61,8 @@ type link struct {
 	mayBeUnmerged atomic.Pointer[func(id string) bool]
 	// completeDepots maps a server's URL to whether its latest Hello was that of a depot with every channel.
 	completeDepots sync.Map
+	// serversWithoutDatabase has the URL of each server that has answered 404 while emptyDiskKey was stored.
+	serversWithoutDatabase sync.Map
 
 	mutex  sync.Mutex
 	stored storedStatus

@@ -74,6 +74,9 @@ func (l *link) loadStatus(database *store.Database) error {
 	entries := []store.MetadataEntry{store.EncodeMetadata(l.shard.QualifyName(statusKey), l.stored)}
 	if isNewDatabase(database) {
 		entries = append(entries, store.EncodeMetadata(emptyKey, true))
+		if l.node.options.Role == RoleDepot && l.node.lacksCredentials() {
+			entries = append(entries, store.EncodeMetadata(emptyDiskKey, true))
+		}
 	}
 	return database.PutMetadata(entries...)
 }

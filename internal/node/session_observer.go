@@ -73,6 +73,7 @@ func (l *link) observeSessions(client *replicate.Client, group *serverGroup, url
 			o.session.serverURL, o.session.conn = urls[index], conn
 			if remote.GetStatusCode(err) != 0 {
 				l.requestExchange(urls[index], false)
+				l.recordDatabaseAbsence(urls[index], err)
 			}
 		}
 	}

@@ -134,11 +134,37 @@ func (l *link) scheduleUnrecoveredPull(source int) <-chan time.Time {
 	return nil
 }
 
-// hasNeverSynced tells that a fleet's depot may be on a replaced disk, and has not asked its upstreams for the database called name.
-// A continuous link has asked once the credentials have arrived, so the database is then new, and must work offline.
+// hasNeverSynced tells that a fleet's depot may be on a replaced disk, and has not synced the database called name.
+// A continuous link that is added after the credentials have arrived belongs to a new database, which must work offline.
 func (n *Node) hasNeverSynced(name string) bool {
 	g := n.gates.getGates()[name]
-	return g != nil && name != authDatabase && g.getDatabaseVerdict().AwaitsFirstSync && (g.link.isManual() || n.GetVerdict(authDatabase).LacksCredentialRecords)
+	if g == nil || name == authDatabase || !g.getDatabaseVerdict().AwaitsFirstSync {
+		return false
+	}
+	return g.link.isManual() || n.GetVerdict(authDatabase).LacksCredentialRecords || hasEmptyDiskMarker(g.database)
+}
+
+// hasEmptyDiskMarker counts an unreadable marker as set.
+func hasEmptyDiskMarker(database *store.Database) bool {
+	marker, err := database.GetMetadata(emptyDiskKey)
+	return marker != nil || err != nil
+}
+
+// recordDatabaseAbsence takes the result of an upgrade at serverURL. A database that every server lacks is new.
+func (l *link) recordDatabaseAbsence(serverURL string, upgradeError error) {
+	// A proxy's 404 has another Kind.
+	response, isResponse := errors.AsType[*remote.StatusError](upgradeError)
+	if !isResponse || response.Kind != "not_found" || !hasEmptyDiskMarker(l.database) {
+		return
+	}
+	l.serversWithoutDatabase.Store(serverURL, true)
+	for _, otherURL := range slices.Concat(l.settings.Upstreams, l.settings.Peers) {
+		if _, lacksDatabase := l.serversWithoutDatabase.Load(otherURL); !lacksDatabase {
+			return
+		}
+	}
+	_ = l.database.PutMetadata(store.MetadataEntry{Key: emptyDiskKey}) // After a failure, the next attempt to connect repeats it.
+	l.node.gates.announceChange()
 }
 
 // buildUnrecoveredPolicy returns a policy without a Cause if the database awaits no document.

@@ -18,7 +18,6 @@ import (
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/remote"
 	"github.com/portmere/coppice/test/clustertest"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -271,7 +270,6 @@ func TestEmptyDepotDeniesNoDocumentBeforeItsFirstSync(t *testing.T) {
 // The credentials use the upstreams of another link, so that only the connections for the orders fail.
 func TestEmptyDepotThatHasOnlyItsCredentialsDeniesNoDocument(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 1500, "the depot denies an order that its hub holds")
 	f := startSecuredFleet(t)
 	f.putDocument(f.hub1, "order", "", "", "crew-1")
 	require.NoError(t, errors.Join(f.depot.Kill(), os.RemoveAll(f.depot.Config.Data)))
