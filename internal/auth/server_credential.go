@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"slices"
 	"strconv"
 
 	"github.com/go-json-experiment/json"
+	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/portmere/coppice/internal/auth/statement"
 
@@ -47,6 +49,57 @@ func ParseServerCredential(text string) (credential ServerCredential, isValid bo
 	credential = ServerCredential{Name: values.Get("name"), KeyID: values.Get("key_id"), EnrolledAt: enrolledAt}
 	versionError := json.Unmarshal([]byte(cmp.Or(values.Get("known_revocations"), "null")), &credential.KnownRevocations)
 	return credential, errors.Join(queryError, numberError, versionError, ValidateName(credential.Name)) == nil
+}
+
+// identityMember of a header value lists the identity keys that vouch for a server.
+const identityMember = "identity"
+
+// FormatServerStatement extends FormatServerCredential(token) with the ids of this hub's identity key, and of the one that
+// has signed the key of token. A hub without a link has no token, and states only the former.
+func (a *Authenticator) FormatServerStatement(token string) string {
+	values, _ := url.ParseQuery(FormatServerCredential(token)) // It was encoded there.
+	if own := a.replica.identity.Load(); own != nil {
+		values.Add(identityMember, own.id)
+	}
+	if unverified, _, err := jwt.NewParser().ParseUnverified(token, &claims{}); err == nil {
+		encoded, _ := json.Marshal(unverified.Header[keyStatementHeader]) // It was decoded from JSON.
+		if key, err := statement.Decode(keyPrefix, encoded); err == nil && key.SignerID != "" {
+			values.Add(identityMember, key.SignerID)
+		}
+	}
+	return values.Encode()
+}
+
+// IsServerVouchedFor tells whether text, a result of FormatServerStatement, names a signing key that records has, or an identity key that it trusts.
+// A revoked hub has neither, once its keys are revoked: it can only create new ones.
+func IsServerVouchedFor(records *store.Database, text string) bool {
+	if credential, isStated := ParseServerCredential(text); isStated && credential.HasKnownKey(records) {
+		return credential.CheckNotRevoked(records) == nil
+	}
+	values, _ := url.ParseQuery(text) // The valid members suffice.
+	return slices.ContainsFunc(values[identityMember], func(id string) bool { return isIdentityTrusted(records, id) })
+}
+
+// isIdentityTrusted is replica.listTrustedIdentities for the links, which start before the authenticator.
+func isIdentityTrusted(records *store.Database, id string) bool {
+	var latest pinRecord
+	err := listRecords(records.WithAccess(store.FullAccess), formatPinID(id, ""), func(_ string, pin pinRecord) { latest = pin.mergeConflict(latest) })
+	pinned := ServerCredential{Name: latest.Credential.Name, KeyID: id, EnrolledAt: latest.Credential.EnrolledAt, KnownRevocations: latest.Credential.KnownRevocations}
+	return err == nil && latest.PublicKey != nil && pinned.CheckNotRevoked(records) == nil
+}
+
+// CheckNotRevokedByTrustedHub is CheckNotRevoked, except that it ignores a revocation which no trusted hub has signed.
+// The only hub may have revoked its own name and keys, and is then the only source of their successors.
+func CheckNotRevokedByTrustedHub(records *store.Database, name string) error {
+	revocationError := CheckNotRevoked(records, name)
+	if !errors.Is(revocationError, ErrServerRevoked) {
+		return revocationError
+	}
+	stored, err := readStatements(records.WithAccess(store.FullAccess), revocationPrefix+name)
+	if err != nil || slices.ContainsFunc(stored.statements, func(s statement.Statement) bool { return isIdentityTrusted(records, s.SignerID) }) {
+		return revocationError
+	}
+	return nil
 }
 
 // HasKnownKey tells whether records, the database DatabaseName, has the signing key of c.

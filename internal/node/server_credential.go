@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/portmere/coppice/internal/auth"
@@ -16,25 +17,31 @@ import (
 // peerNamePrefix, in the metadata of authDatabase, is followed by the URL of a peer or a source of credentials. The value is the name that it last had.
 const peerNamePrefix = "link/peer-name/"
 
-// DescribeCredential returns the auth.ServerCredential that this node states to other servers, or "".
+// DescribeCredential returns the auth.ServerCredential and the identity keys that this node states to other servers, or "".
 func (n *Node) DescribeCredential() string {
+	token := ""
 	if l := n.getLink(authDatabase); l != nil {
-		return auth.FormatServerCredential(l.getToken())
+		token = l.getToken()
 	}
-	return ""
+	if authenticator := n.authenticator.Load(); authenticator != nil {
+		return authenticator.FormatServerStatement(token)
+	}
+	return auth.FormatServerCredential(token)
 }
 
 // A serverIdentity is what the server of one session has stated about itself.
 type serverIdentity struct {
-	url, name  string
+	url, name string
+	// statement is the server's DescribeCredential.
+	statement  string
 	credential auth.ServerCredential
 	// isStated tells that credential is set.
 	isStated bool
 }
 
 func (o *sessionObserver) getServerIdentity() serverIdentity {
-	server := serverIdentity{url: o.session.serverURL, name: o.session.delivery.Server}
-	server.credential, server.isStated = auth.ParseServerCredential(transport.GetServerCredential(o.session.conn))
+	server := serverIdentity{url: o.session.serverURL, name: o.session.delivery.Server, statement: transport.GetServerCredential(o.session.conn)}
+	server.credential, server.isStated = auth.ParseServerCredential(server.statement)
 	return server
 }
 
@@ -64,11 +71,18 @@ func (o *sessionObserver) checkServer(records *store.Database, server serverIden
 	if server.isStated && (o.isPeer || isSource || server.credential.HasKnownKey(records)) {
 		err = server.credential.CheckNotRevoked(records)
 	}
-	if !o.isPeer && !isSource {
+	if !o.isPeer && !isSource && !o.link.isServerOfOwnFleet(records, server.url) {
 		return err
 	}
 	key := peerNamePrefix + remote.RedactURL(server.url)
 	previousName, readError := records.GetMetadata(key)
+	// A hub with an empty disk may have received the revocation, but not yet the keys that vouch for a successor.
+	if !o.isPeer || !o.link.node.lacksCredentials() {
+		nameError := server.checkNames(records, string(previousName))
+		if err = cmp.Or(err, nameError); nameError != nil && previousName != nil {
+			return err // The previous name stays stored.
+		}
+	}
 	if o.isPeer {
 		err = cmp.Or(err, readError)
 		// A stated token decides for its own name, because the record that follows a revocation of that name may arrive only in
@@ -85,6 +99,24 @@ func (o *sessionObserver) checkServer(records *store.Database, server serverIden
 		_ = records.PutMetadataLazily(store.MetadataEntry{Key: key, Value: []byte(name)}) // A hub on a full disk must sync.
 	}
 	return err
+}
+
+// checkNames fails if no key vouches for the server, and a name that it has or had is revoked. A revoked hub can
+// issue itself a token under any name, or remove its link and state none.
+func (s serverIdentity) checkNames(records *store.Database, previousName string) (err error) {
+	for _, name := range []string{s.name, s.credential.Name, previousName} {
+		err = cmp.Or(err, auth.CheckNotRevokedByTrustedHub(records, name))
+	}
+	if err != nil && auth.IsServerVouchedFor(records, s.statement) {
+		return nil
+	}
+	return err
+}
+
+// isServerOfOwnFleet tells whether the names in records apply to the server at serverURL.
+func (l *link) isServerOfOwnFleet(records *store.Database, serverURL string) bool {
+	source := l.node.getLink(authDatabase)
+	return source != nil && slices.Contains(source.settings.Upstreams, serverURL) || auth.HasValidSigningKey(records, l.getToken())
 }
 
 // isServerRevoked judges a server by the name that checkServer last judged, because only a session states one.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/auth"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -58,16 +57,73 @@ func TestPeerTakesNothingFromARevokedHubWithASelfIssuedToken(t *testing.T) {
 }
 
 func TestDepotTakesNothingFromARevokedHubWithASelfIssuedToken(t *testing.T) {
-	knownbug.ExpectFailure(t, 1401, "GET /_users on depot0: 200")
+	for name, disguise := range map[string]func(t *testing.T, f *authFleet, hub *authServer){
+		"same name": func(*testing.T, *authFleet, *authServer) {},
+		"other name": func(t *testing.T, f *authFleet, hub *authServer) {
+			hub.nodeName, hub.link.Token = "other", f.requestToken(hub, "other", auth.RoleHub, auth.DefaultLifetime).Token
+			hub.losePower()
+			hub.startProcess()
+			time.Sleep(quietTime)
+			require.NoError(t, hub.process.node.OverrideRecovery(databaseName))
+		},
+		"no link": func(t *testing.T, _ *authFleet, hub *authServer) {
+			require.NoError(t, hub.process.node.RemoveLink(databaseName))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runAuthScenario(t, 2, func(t *testing.T, f *authFleet, depot *authServer) {
+				current, revoked := f.hubs[0], f.hubs[1]
+				depot.setUpstreams(t, revoked, current)
+				current.putOrder(t, "early")
+				current.revokeHubAndKeys(t, revoked)
+				f.writeWithSelfIssuedToken(t, revoked)
+				disguise(t, f, revoked)
+				depot.losePower()
+				depot.startProcess()
+				current.losePower()
+				current.startProcess()
+				time.Sleep(quietTime)
+				for _, server := range []*authServer{depot, current} {
+					server.requireReply(t, "", "GET /_users", http.StatusOK, `"users":[]`)
+					server.requireReply(t, "", "GET /orders/late", http.StatusNotFound, "")
+					server.requireReply(t, "", "GET /orders/early", http.StatusOK, "")
+				}
+			})
+		})
+	}
+}
+
+// The depot has the revocation, and can learn the new credential and its key only from the replaced hub.
+func TestDepotSyncsWithAHubThatWasReplacedUnderItsName(t *testing.T) {
 	runAuthScenario(t, 2, func(t *testing.T, f *authFleet, depot *authServer) {
-		current, revoked := f.hubs[0], f.hubs[1]
-		depot.setUpstreams(t, revoked, current)
-		current.putOrder(t, "early")
-		current.revokeHubAndKeys(t, revoked)
-		f.writeWithSelfIssuedToken(t, revoked)
+		current, replaced := f.hubs[0], f.hubs[1]
+		depot.setUpstreams(t, current)
+		replaced.replaceDisk(nil)
+		require.NoError(t, current.process.authenticator.Revoke(replaced.name, false))
+		time.Sleep(quietTime)
+		defer f.blockRoutes(f.replicas[2:3], f.replicas[:1], false)()
+		for range 2 {
+			current.requireReply(t, "", "POST /_keys", http.StatusCreated, "")
+		}
+		replaced.link.Token = f.requestToken(current, replaced.name, auth.RoleHub, auth.DefaultLifetime).Token
+		replaced.startProcess()
+		current.putOrder(t, "late")
+		depot.setUpstreams(t, replaced)
+		depot.requireReply(t, f.fleetToken, "GET /orders/late", http.StatusOK, "")
+	})
+}
+
+func TestDepotSyncsWithTheOnlyHubThatHasRevokedItsOwnName(t *testing.T) {
+	runAuthScenario(t, 1, func(t *testing.T, f *authFleet, depot *authServer) {
+		hub := f.hubs[0]
+		f.requestToken(hub, hub.name, auth.RoleHub, auth.DefaultLifetime)
+		time.Sleep(quietTime)
+		require.NoError(t, hub.process.authenticator.Revoke(hub.name, false))
+		time.Sleep(quietTime)
 		depot.losePower()
 		depot.startProcess()
+		hub.putOrder(t, "late")
 		time.Sleep(quietTime)
-		depot.requireReply(t, "", "GET /_users", http.StatusOK, `"users":[]`)
+		depot.requireReply(t, f.fleetToken, "GET /orders/late", http.StatusOK, "")
 	})
 }
