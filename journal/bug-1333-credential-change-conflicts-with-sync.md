@@ -9,4 +9,4 @@
 **Test.** `TestCommitStoresAStatementBesideOneThatArrivesAfterItsRead`.
 
 Another model replaced and revoked one credential 150 times on each of two sharded hubs at once. No call failed, the hubs agreed, and the last 12 tokens were refused.
-A lead from reading, not reproduced: if a record has two leaves and a sync replaces the first, the tombstone of the second is stored one write before the statement that supersedes it. A crash between them would lose that leaf on this hub.
+A crash between the two writes could lose a concurrent leaf: see [bug 1660](bug-1660-interrupted-commit-loses-a-statement.md).

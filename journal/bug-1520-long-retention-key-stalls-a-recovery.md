@@ -9,7 +9,7 @@ A hub that then started on an empty disk got 431 for its request of such a file,
 
 **Fix.** `Retention.decodeKey`, which every upload and match passes, applies the limits of an id and a channel. A longer key gets 400.
 
-**Left.** A sender may still store a retention for an id that has no document. Peers cannot copy it, so they log a warning and retry. That did not delay a recovery.
+**Left.** A sender may still store a retention for an id that has no document. Peers copy it since [bug 1661](bug-1661-retention-of-an-absent-document.md).
 
 **Test.** `TestRetentionKeyObeysTheLimitsOfIDsAndChannels`.
 

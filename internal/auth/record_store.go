@@ -3,6 +3,7 @@ package auth
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -129,24 +130,27 @@ func addUpdate[R any](batch *recordBatch, previous versioned[R], value R) {
 
 // addStatements stores added, of which none supersedes another, and removes the leaves of previous that they cover.
 func (b *recordBatch) addStatements(previous storedRecord, added ...statement.Statement) {
-	var covered []revtree.RevisionID
+	var coveredIndexes []int
 	for index, stored := range previous.statements {
 		if stored.IsCoveredBy(added) {
-			covered = append(covered, previous.leaves[index])
+			coveredIndexes = append(coveredIndexes, index)
 		}
 	}
 	for index, s := range added {
 		edit := store.Edit{ID: previous.id, Body: s.Encode()}
-		if len(covered) > 0 {
-			edit.Parent, covered = covered[0], covered[1:]
+		// Each edit can fail alone, so it replaces only a leaf that its own statement covers.
+		position := slices.IndexFunc(coveredIndexes, func(covered int) bool { return previous.statements[covered].IsCoveredBy([]statement.Statement{s}) })
+		if position >= 0 {
+			edit.Parent = previous.leaves[coveredIndexes[position]]
+			coveredIndexes = slices.Delete(coveredIndexes, position, position+1)
 		} else if previous.exists() || index > 0 {
 			// A concurrent statement starts a branch. The signature identifies the whole body.
 			edit.Path = []revtree.RevisionID{revtree.NewHashedRevisionID(1, [16]byte(s.Signature))}
 		}
 		b.edits = append(b.edits, edit)
 	}
-	for _, leaf := range covered {
-		b.edits = append(b.edits, store.Edit{ID: previous.id, Parent: leaf, Deleted: true, Body: []byte("{}")})
+	for _, index := range coveredIndexes {
+		b.edits = append(b.edits, store.Edit{ID: previous.id, Parent: previous.leaves[index], Deleted: true, Body: []byte("{}")})
 	}
 }
 
@@ -193,6 +197,8 @@ const maxCommitAttempts = 16
 // If signedByID has a statement for that record, the result has the edits that store it beside the replicated one.
 func (r *replica) writeEdits(edits []store.Edit, signedByID map[string]statement.Statement) (remaining []store.Edit, _ error) {
 	handle := r.handle.Load()
+	tombstones := slices.DeleteFunc(slices.Clone(edits), func(edit store.Edit) bool { return !edit.Deleted })
+	edits = slices.DeleteFunc(slices.Clone(edits), func(edit store.Edit) bool { return edit.Deleted })
 	results, err := handle.Write(edits)
 	if err != nil {
 		return nil, fmt.Errorf("write to %s: %w", DatabaseName, err)
@@ -211,12 +217,29 @@ func (r *replica) writeEdits(edits []store.Edit, signedByID map[string]statement
 		if err != nil {
 			return nil, err
 		}
-		// If only the tombstone of a superseded leaf has failed, the statement is stored, and readers ignore that leaf.
 		if isRetried[id] = true; !signed.IsCoveredBy(stored.statements) {
 			retry.addStatements(stored, signed)
 		}
 	}
-	return retry.edits, nil
+	// A leaf is deleted only once the statement that supersedes it is stored.
+	return retry.edits, deleteLeaves(handle, slices.DeleteFunc(tombstones, func(edit store.Edit) bool { return isRetried[edit.ID] }))
+}
+
+// deleteLeaves skips a leaf that a sync has replaced.
+func deleteLeaves(handle *store.Handle, tombstones []store.Edit) error {
+	if len(tombstones) == 0 {
+		return nil
+	}
+	results, err := handle.Write(tombstones)
+	if err != nil {
+		return fmt.Errorf("write to %s: %w", DatabaseName, err)
+	}
+	for index, result := range results {
+		if result.Err != nil && !errors.Is(result.Err, store.ErrConflict) {
+			return fmt.Errorf("write %s/%s: %w", DatabaseName, tombstones[index].ID, result.Err)
+		}
+	}
+	return nil
 }
 
 // scanChanges visits, in pages, the ids of the records that changed after *position, and advances it.

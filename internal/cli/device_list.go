@@ -41,6 +41,8 @@ type listedNode struct {
 	upstreams []string
 	// assignedURLs are the upstreams that a sharded fleet gives the node's group.
 	assignedURLs []string
+	// groupDatabases are the fleet's databases in which the node has a grant through groups.
+	groupDatabases []string
 }
 
 // loadDeviceList reads the list at path, or standard input for "-".

@@ -209,6 +209,9 @@ func newFleetAddCommand(g *globalOptions) *cobra.Command {
 				return err
 			}
 		}
+		if err := g.resolveGroupDatabases(command.Context(), nodes, fleet.Databases); err != nil {
+			return err
+		}
 		updates, err := fleet.planHubUpdates(earlierHubs)
 		if err != nil {
 			return err

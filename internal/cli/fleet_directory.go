@@ -191,7 +191,10 @@ func (f *fleetDirectory) buildConfig(node listedNode, index int) config.Config {
 	}
 	databases := slices.Sorted(maps.Keys(node.Grants))
 	if len(databases) == 0 && len(node.Groups) > 0 {
-		databases = f.Databases
+		// A depot is not ready while a database refuses its credential. Groups without any grant do not tell the database yet.
+		if databases = node.groupDatabases; len(databases) == 0 {
+			databases = f.Databases
+		}
 	}
 	// A link that names no channels follows the grants, so a hub can move the node without an edit of this file.
 	for _, database := range databases {

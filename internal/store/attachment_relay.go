@@ -147,6 +147,9 @@ func (h *Handle) ServeOnDemand(ctx context.Context, request AttachmentRequest, m
 	var isRetained bool
 	if err := d.readLocked(id, func(r *reader, pointer *layout.Header) error {
 		isAllowed, err := h.mayReadContent(r, pointer, id, sha, request.Channel)
+		if !pointer.Exists() && h.access.IsFull() && request.Channel == "" { // A peer or an export copies all that ListRetentions lists.
+			isAllowed, err = r.isRetainedFor(sha, id)
+		}
 		if !isAllowed {
 			return cmp.Or(err, fmt.Errorf("%w: %w", ErrNotFound, ErrAbsentOnServer))
 		}

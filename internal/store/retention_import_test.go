@@ -95,6 +95,29 @@ func TestRetentionKeyObeysTheLimitsOfIDsAndChannels(t *testing.T) {
 	}
 }
 
+func TestPeerCopiesARetentionOfAnAbsentDocument(t *testing.T) {
+	const content = "pixels"
+	photo, database := revtree.Attachment{SHA256: sha256.Sum256([]byte(content)), Length: int64(len(content))}, newFixture(t).db
+	require.NoError(t, database.WithAccess(FullAccess).ImportRetention(t.Context(), buildRetention(photo, "absent", ""), strings.NewReader(content)))
+	for _, test := range []struct {
+		access   Access
+		id       string
+		expected error
+	}{
+		{FullAccess, "absent", nil},
+		{FullAccess, "other", ErrAbsentOnServer},
+		{Access{Name: "depot", Tier: TierDepot, Read: []string{"crew-1"}, WriteAll: true}, "absent", ErrAbsentOnServer},
+		{Access{Name: "reader", ReadAll: true}, "absent", ErrAbsentOnServer},
+	} {
+		served, err := database.WithAccess(test.access).ServeOnDemand(t.Context(), AttachmentRequest{ID: test.id, Attachment: photo}, false)
+		if !errors.Is(err, test.expected) {
+			t.Errorf("ServeOnDemand(%q) for %q = %v, expected %v", test.id, test.access.Name, err, test.expected)
+		} else if err == nil {
+			require.NoError(t, served.Close())
+		}
+	}
+}
+
 func TestRetentionUploadContinuesAfterARestart(t *testing.T) {
 	const content = "pixels"
 	photo := revtree.Attachment{SHA256: sha256.Sum256([]byte(content))}
