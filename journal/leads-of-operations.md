@@ -32,3 +32,32 @@ Bugs 1351 to 1354 came from the same runs.
 - Once, on an overloaded machine, an empty depot behind gateways logged no error and still answered 503 after 70 s, during a shard move. Of 40 repetitions, one took 36 s and the others at most 5 s.
 - Read, not run: over plain HTTP to another host, a browser's navigation has neither `Sec-Fetch-Site` nor `Origin`, so the check of bug 1355 passes it.
 - Read, not run: each `GET /_backup` from another site takes one entry of the bounded list of unconfirmed backups.
+
+## The last test
+
+Another tester model ran this on separate processes before the release of 0.6.0.
+
+| Lead | Result |
+|---|---|
+| A crash between the two writes of a credential change loses a concurrent leaf | Confirmed by a unit test, and fixed: [bug 1660](bug-1660-interrupted-commit-loses-a-statement.md) |
+| Peers keep retrying a retention of an absent document | Confirmed and fixed: [bug 1661](bug-1661-retention-of-an-absent-document.md) |
+| A restored hub answers 503 while its peer is down, although its depot reaches it | As designed: the peer may hold later edits. After `override-recovery` the depot returned its edit. The manual now says so |
+| A depot lists one refused order once for each sender | As designed: each entry is another push, with its own reason. The manual now says so |
+| A retention sync fails if its offset query overtakes the upload | Read, not run. The sync exits with 6 and keeps its progress, and the rollback steps repeat it until it succeeds |
+
+These passed, with every acknowledged edit or token compared afterwards:
+
+- 15 runs of 4 to 7 minutes, with one hub, two, or shards: random group moves, replaced credentials and rotations, each with a killed, paused, emptied or restored server. Eight also revoked every key, and replaced lost hubs.
+- Upgrades from 0.4.0 and 0.5.0 under load, then restores of the earlier backups. Changes of access that alternate between an earlier hub and an upgraded one.
+- Rollbacks to both releases with moves and conflicts, and a second upgrade. A conversion to shards with tablets of 0.5.0.
+- One hub's backup restored as the other hub, or as a depot.
+- The quarantine through replaced disks, a conversion and shard moves. A restore of every hub returns released records to it, unless another node has the edit.
+- 154 successful exports during shard moves and restarts. The other 303 exited with 6.
+
+Found: [bug 1662](bug-1662-depot-of-a-group-is-never-ready.md), and bug 1663, in which a tablet keeps an order of its former crew. The manual had no steps for the loss of every hub with its configuration, and now has.
+
+Leads that are left:
+
+- A tablet that joins a crew of another depot uploads all its former orders with their photos, because that is how the depot learns their removals: 8.9 MB for 3,000 orders and 6 MB of photos. Past 1,000 it lists some as refused for a few seconds.
+- `quarantine release` with every listed id exits with 3 midway if two records hold one edit, because the first release removes the second. Records that came by two routes are common.
+- Read, not run: a device that misses a change of its upstreams and its reversal keeps the older version number, so a cut-off server can still move it.

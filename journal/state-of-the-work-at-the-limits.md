@@ -36,16 +36,13 @@ A tester model found `hasUnauthorizedForward` broader than that: the disk may be
 
 ## Leads without a bug number
 
+[leads-of-operations.md](leads-of-operations.md#the-last-test) has those about the operator's tools.
+
 - Bug 1470 probably remains if only the lagging copy has the dormant move.
-- A restored hub whose peer was unreachable still answered 503 after 40 s, although its only depot reached it. So does 0.5.0, and `docs/recovery.md` is ambiguous about it.
 - A proxy's 500 for one document in `_bulk_get` or `_revs_diff`, or its 403 in `_revs_diff`, still ends a `_replicate`.
 - A pull of a feed page with 1.55 million leaves peaks at 2 GiB.
 - A continuous `_replicate` whose feed never reaches its end may never retry what it has set aside.
 - `_diff?merged=true` took 3.2 s for 2,000 leaves, against 0.2 s without that parameter.
 - A few large unindexed queries may hold the budget that all large requests share.
-- A hub accepts a retention for an id without a document, and its peers keep retrying it.
-- A retention sync fails if its offset query overtakes the upload. The next one resumes.
 - After a crash on short connections, the first sync can repeat an obsolete "paused" reason.
-- A crash between the two writes of a repeated credential change might lose a concurrent leaf (bug 1333).
-- A depot lists one refused order once for each sender.
 - Creating a database takes 4.4 ms at first, and 18.5 ms beside 3,500 others.
