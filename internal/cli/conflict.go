@@ -88,10 +88,11 @@ the kept leaf's keeps the name and the other is renamed, as in pump-1a2b3c4d.jpg
 	}, func(ctx context.Context, c *client.Client, arguments []string) (err error) {
 		database, id := arguments[0], arguments[1]
 		request := struct {
-			Leaves             []string       `json:"leaves"`
-			Keep               string         `json:"keep"`
-			Document           jsontext.Value `json:"doc,omitzero"`
-			DiscardAttachments bool           `json:"discard_attachments,omitzero"`
+			Leaves   []string       `json:"leaves"`
+			Keep     string         `json:"keep"`
+			Document jsontext.Value `json:"doc,omitzero"`
+			// False is sent too. A server of 0.1.0, which would discard attachments, refuses this member.
+			DiscardAttachments bool `json:"discard_attachments"`
 		}{Leaves: append(discard, keep), Keep: keep, DiscardAttachments: discardAttachments}
 		if len(arguments) > 2 {
 			if request.Document, err = readBodyArgument(g.command, arguments[2]); err != nil {

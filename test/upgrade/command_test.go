@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/portmere/coppice/internal/cluster"
+	"github.com/portmere/coppice/internal/version"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -28,13 +29,17 @@ func (f *fleet) requireCommand(binary string, n *cluster.Node, arguments ...stri
 
 func TestResolveOnTheReleaseLosesNoAttachment(t *testing.T) {
 	t.Parallel()
-	f := startFleet(t)
+	f := startReleaseFleet(t)
 	hub := f.getNode("hub-1")
 	f.sendRequest(hub, http.MethodPost, "/"+database+"/_bulk_docs", []byte(`{"new_edits":false,"docs":[
 		{"_id":"order","_rev":"1-a","_attachments":{"plan":{"data":"aGk="}}},
 		{"_id":"order","_rev":"1-b","_attachments":{"plan":{"data":"aGk="},"site":{"data":"aG8="}}}]}`), nil)
-	_, err := runCommand(currentBinary, hub, "resolve", database, "order", "--keep", "1-a", "--discard-all")
-	require.NoError(t, err)
+	output, err := runCommand(currentBinary, hub, "resolve", database, "order", "--keep", "1-a", "--discard-all", "--url", hub.URL())
+	if *releaseVersion != version.First {
+		require.NoError(t, err)
+	} else if err == nil || !strings.Contains(output, "discard_attachments") {
+		t.Errorf("resolve = %v, %q; expected a refusal of discard_attachments", err, output)
+	}
 	f.sendRequest(hub, http.MethodGet, "/"+database+"/order/site", nil, nil)
 }
 
