@@ -53,6 +53,8 @@ func TestWriteFixture(t *testing.T) {
 		sendRequest(t, n, http.MethodPut, "/_local/settings", object{"node": n.Name})
 	}
 	sendRequest(t, hub, http.MethodPut, "/_policy", object{"history_days": fieldmerge.MaxHistoryDays, "rules": []object{{"path": "/updated_at", "merge": "max"}}})
+	sendRequest(t, hub, http.MethodPut, serverPrefix+"/_users/dispatcher", object{"password": "fixture-user", "grants": object{database: object{"read": []string{channel}}}})
+	sendRequest(t, hub, http.MethodPost, "/_index", object{"ddoc": "authors", "name": "by-author", "index": object{"fields": []string{"author"}}})
 	recordPath := writePendingRecord(t, hub)
 	writeHistory(t, hub, tablet)
 
@@ -61,7 +63,7 @@ func TestWriteFixture(t *testing.T) {
 		paths = append(paths, "/"+id+"?open_revs=all&revs=true&attachments=true", "/_tree/"+id)
 	}
 	hubPaths := []string{
-		serverPrefix + "/_groups", serverPrefix + "/_credentials", "/_policy", "/_quarantine", recordPath,
+		serverPrefix + "/_groups", serverPrefix + "/_credentials", serverPrefix + "/_users", "/_index", "/_policy", "/_quarantine", recordPath,
 		fmt.Sprintf("%s/%x", recordPath, sha256.Sum256([]byte(pendingContent))),
 		"/_history/pruned", "/_history/edited-offline", "/_history/resolved", "/_diff/conflicted",
 	}
