@@ -15,4 +15,4 @@ The first version had no effect: only the scenario files set the flag of an earl
 **Left.** If the old node has edited the document before it deleted it, the tombstone looks like that of a resolved conflict. Only the old binary knew.
 Both histories give the same leaves, paths and counters, so a rule that lists one lists each resolution of an older node too. The scenario `old_deletion_after_edit` is expected to fail.
 
-**Moved to `docs/limits.md` in 0.5.0,** with the two histories. `legacy_unrecorded_test.go` checks the results for nodes of 0.2.0.
+**Still open, and listed with [bug 29](bug-29-carried-deletion.md).** `docs/limits.md` has the two histories, and `legacy_unrecorded_test.go` checks the results for nodes of 0.2.0.

@@ -11,5 +11,5 @@ That hub must keep its crew, so that the two hubs unite their creations.
 
 **Test.** The scenario `second_creation_refills_hub` is expected to fail.
 
-**Moved to `docs/limits.md` in 0.5.0.** A tablet can forge a final creation with any time, so a hub that believed it would let any crew take any id. Signed assignments would tell the two apart, at about 160 bytes per document.
-`TestEmptyHubQuarantinesTheSecondOfTwoCreations` checks the result and the release.
+**Still open.** A tablet can forge a final creation with any time, so a hub that believed it would let any crew take any id. Signed assignments would tell the two apart, at about 160 bytes per document.
+`TestEmptyHubQuarantinesTheSecondOfTwoCreations` checks the result and the release, and `TestEmptyHubRegainsTheCreationThatItHadChosen` is expected to fail.

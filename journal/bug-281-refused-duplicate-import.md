@@ -12,5 +12,5 @@ revision id, which is a hash of its content, and would confirm a counter that no
 
 **Test.** `TestDepotWithoutAGrantDropsAnImportThatTheHubHas` is expected to fail.
 
-**Moved to `docs/limits.md` in 0.5.0.** The push is now a pending record without a client, which the hub judges by the depot's grants. Acknowledging it would confirm a guessed revision id.
-The test now checks the refusal, and that a discard ends it.
+**Still open.** The push is now a pending record without a client, which the hub judges by the depot's grants. Acknowledging it would confirm a guessed revision id.
+The test now checks the refusal, and that a discard ends it. `TestDepotWithoutAGrantListsNoRefusalOfARevisionThatTheHubHas` is expected to fail.

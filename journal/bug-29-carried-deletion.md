@@ -21,4 +21,4 @@ entry that its upstream never gets, so the coverage of its uploads, and of any p
 **Left.** A carrier of 0.3.0 or earlier that has no edit of its own still joins the two without raising the counter; see [bug 144](bug-144-old-node-hides-deletion.md).
 If an edit preceded the deletion, the result equals a conflict that the carrier has resolved. The scenario `old_carrier_joins_deletion` is expected to fail.
 
-**Moved to `docs/limits.md` in 0.5.0,** with the two histories. `legacy_unrecorded_test.go` checks the results for nodes of 0.2.0.
+**Still open.** `docs/limits.md` has the two histories, and `legacy_unrecorded_test.go` checks the results for nodes of 0.2.0. `TestEditedAndDeletedDocumentThatAnOldNodeHasJoinedIsADeleteConflict` is expected to fail.

@@ -31,4 +31,4 @@ It costs about 12 bytes, and as many for each recorded revision.
 
 [Offers](stock-deletions.md) were first kept only in memory, because storing them makes a `_revs_diff` a write. But only an offer with two missing revisions needs it, which takes a conflict.
 Those of the last 64 such requests are now metadata, up to 1,024 revisions each, at one fsync per request; that was not timed. `TestStockResolutionHasOneResultAcrossARestart` passes.
-Offers beyond those bounds are still lost by a restart. A failover between the offer and the push is in `docs/limits.md`.
+Offers beyond those bounds are still lost by a restart. A failover between the offer and the push is open as [bug 1761](bug-1761-ambiguous-stock-pushes.md).

@@ -25,4 +25,4 @@ The scenario `restatement_without_rank` is expected to fail.
 Applying the old inference across multiples of 256 passed it, but a tablet's stale handover then beat a hub that had moved the document away and back before such a restatement.
 The hub's second move overwrites the entry of its first, so the entries do not tell the two apart.
 
-**Moved to `docs/limits.md` in 0.5.0,** with the two histories. `legacy_unrecorded_test.go` checks the results for nodes of 0.2.0.
+**Still open, and listed with [bug 67](bug-67-old-server-moves.md).** `docs/limits.md` has the two histories, and `legacy_unrecorded_test.go` checks the results for nodes of 0.2.0.

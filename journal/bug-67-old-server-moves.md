@@ -21,4 +21,4 @@ are new since the assignment, even if the server had moved it back or had only a
 It is now [unrouted](bug-169-former-crew-adopts-tombstone.md), and the edit that forks last from its path decides. An edit in the former channels that does not extend the tombstone's
 parent proves nothing, and no crew reads it until a later edit or a resolution. The three scenarios from "An old hub moves a dispatched document away and back" on show that.
 
-**Moved to `docs/limits.md` in 0.5.0,** with the two histories. `legacy_unrecorded_test.go` checks the results for nodes of 0.2.0.
+**Still open.** `docs/limits.md` has the two histories, and `legacy_unrecorded_test.go` checks the results for nodes of 0.2.0. `TestUnrecordedReturnHoldsAfterAnUnrecordedMove` is expected to fail.

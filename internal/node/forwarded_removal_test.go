@@ -7,6 +7,7 @@ import (
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -48,20 +49,33 @@ func TestDepotWithoutAGrantListsAnImportAsRefusedUntilItIsDiscarded(t *testing.T
 	checkRepeatedPushToAForeignDepot(t, store.FullAccess)
 }
 
+func TestDepotWithoutAGrantListsNoRefusalOfARevisionThatTheHubHas(t *testing.T) {
+	knownbug.ExpectFailure(t, 281, "foreign has 1 pending and 1 refused")
+	runWithTwoHubs(t, func(t *testing.T, f *fleet, hub, _ *member) {
+		repeatPushToAForeignDepot(t, f, hub, store.FullAccess).requireBacklog(0, 0)
+	})
+}
+
+// repeatPushToAForeignDepot lets client push one revision to hub, and then to the returned depot, which has no grant for it.
+func repeatPushToAForeignDepot(t *testing.T, f *fleet, hub *member, client store.Access) *member {
+	f.mutex.Lock()
+	f.grants["stock"] = client
+	f.mutex.Unlock()
+	depot := f.addSubscriber("foreign", node.RoleDepot, "hub-1", []string{"other"}, []string{"other"})
+	waitUntilQuiescent()
+	edit := store.Edit{ID: "order", Path: []revtree.RevisionID{revtree.NewHashedRevisionID(1, [16]byte{1})}, Channels: crewChannels, Body: []byte(`{"channels":["crew"]}`)}
+	for _, m := range []*member{hub, depot} {
+		results, err := m.getDatabase().WithAccess(client).Write([]store.Edit{edit})
+		require.NoError(t, err)
+		require.NoError(t, results[0].Err)
+		waitUntilQuiescent()
+	}
+	return depot
+}
+
 func checkRepeatedPushToAForeignDepot(t *testing.T, client store.Access) {
 	runWithTwoHubs(t, func(t *testing.T, f *fleet, hub, _ *member) {
-		f.mutex.Lock()
-		f.grants["stock"] = client
-		f.mutex.Unlock()
-		depot := f.addSubscriber("foreign", node.RoleDepot, "hub-1", []string{"other"}, []string{"other"})
-		waitUntilQuiescent()
-		edit := store.Edit{ID: "order", Path: []revtree.RevisionID{revtree.NewHashedRevisionID(1, [16]byte{1})}, Channels: crewChannels, Body: []byte(`{"channels":["crew"]}`)}
-		for _, m := range []*member{hub, depot} {
-			results, err := m.getDatabase().WithAccess(client).Write([]store.Edit{edit})
-			require.NoError(t, err)
-			require.NoError(t, results[0].Err)
-			waitUntilQuiescent()
-		}
+		depot := repeatPushToAForeignDepot(t, f, hub, client)
 		depot.requireHidden("order", false)
 		if client.IsFull() {
 			depot.requireBacklog(1, 1)

@@ -3,6 +3,7 @@ package store
 import (
 	"testing"
 
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -33,6 +34,11 @@ func TestUnrecordedReturnAfterAnUnrecordedMoveIsOnlyAConflict(t *testing.T) {
 	pushUnrecordedReturn(t, nil).requireCurrentChannels("a", "other")
 }
 
+func TestUnrecordedReturnHoldsAfterAnUnrecordedMove(t *testing.T) {
+	knownbug.ExpectFailure(t, 67, "[other], expected [crew]")
+	pushUnrecordedReturn(t, nil).requireCurrentChannels("a", "crew")
+}
+
 // joinOnOldNode returns a hub to which a node has pushed its own join of two branches. The first ends with lastEdit.
 func joinOnOldNode(t *testing.T, lastEdit Edit) (hub *fixture) {
 	hub, old, editor := newHub(t), newFixture(t), newFixture(t)
@@ -56,4 +62,9 @@ func TestDeletionThatAnOldNodeHasJoinedWithAnEditCountsAsAResolution(t *testing.
 		requireEqual(t, "HasDeleteConflict", d.State.HasDeleteConflict(), false)
 		return nil
 	}))
+}
+
+func TestEditedAndDeletedDocumentThatAnOldNodeHasJoinedIsADeleteConflict(t *testing.T) {
+	knownbug.ExpectFailure(t, 29, "false, expected true")
+	joinOnOldNode(t, Edit{ID: "a", Deleted: true}).requireDeleteConflict("a", true)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/routing"
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -131,14 +132,25 @@ func TestForgedCounterDoesNotRelateAnotherCreation(t *testing.T) {
 	requireEqual(t, "leaves", hub.getLeaves("order"), []revtree.RevisionID{recreated})
 }
 
-// A tablet could forge the lost hub's assignment. See docs/limits.md.
-func TestEmptyHubQuarantinesTheSecondOfTwoCreations(t *testing.T) {
+// pushOverruledCreationFirst returns a hub on an empty disk that has received the creation in "other", and then its own in "crew".
+func pushOverruledCreationFirst(t *testing.T) *fixture {
 	lost, empty, claimant := newHub(t), newHub(t), newFixture(t)
 	lost.put("a", "the real order", "crew")
 	claimant.put("a", "second creation", "other")
 	require.NoError(t, copyDocument(t, claimant.Handle, empty.db.WithAccess(buildCrewAccess("other")), "a", false).Err)
 	_ = pushWholeState(t, newSubscriber(t, lost, "crew").Handle, empty.db.WithAccess(buildCrewAccess("crew")), "a")
+	return empty
+}
+
+// A tablet could forge the lost hub's assignment. See docs/limits.md.
+func TestEmptyHubQuarantinesTheSecondOfTwoCreations(t *testing.T) {
+	empty := pushOverruledCreationFirst(t)
 	empty.requireCurrentChannels("a", "other")
 	releaseOnlyRecord(t, empty, true)
 	empty.requireCurrentChannels("a", "crew")
+}
+
+func TestEmptyHubRegainsTheCreationThatItHadChosen(t *testing.T) {
+	knownbug.ExpectFailure(t, 271, "[other], expected [crew]")
+	pushOverruledCreationFirst(t).requireCurrentChannels("a", "crew")
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -48,6 +49,17 @@ func TestStockDeletionDoesNotDependOnTheOrderOfItsLeaves(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The device writes 2-x, deletes it, and then pulls 2-b. Its requests equal those of "resolution for the hub's leaf".
+func TestStockEditAndDeletionBeforeAPullIsADeleteConflict(t *testing.T) {
+	knownbug.ExpectFailure(t, 1761, "false, expected true")
+	hub := newServerFixture(t, ProfileServer)
+	hub.addBranch("a", []string{"crew"}, "2-b", "1-a")
+	device := hub.db.WithAccess(buildAccess("crew"))
+	offerRevisions(t, device, "2-b", "3-t")
+	require.NoError(t, pushStockEdit(device, newStockEdit(t, nil, "3-t", "2-x", "1-a")))
+	hub.requireDeleteConflict("a", true)
 }
 
 func TestTombstoneOfAnUnknownIDAwaitsItsDocument(t *testing.T) {
