@@ -1,6 +1,6 @@
 # Review of admission and of hub identity
 
-Someone who wrote none of the code read it, and tried it on real processes: one hub, and two hubs with a depot.
+A model that wrote none of the code read it, and tried it on real processes: one hub, and two hubs with a depot.
 
 ## Findings
 

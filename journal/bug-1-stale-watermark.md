@@ -1,6 +1,6 @@
 # Bug 1: nodes deleted on a report that no longer held
 
-**Found by** the testers of attachments and of leads. After both hubs were restored, a depot evicted about 258 photos that then existed nowhere. While a replaced hub was empty, a depot evicted 39 of 60, and a tablet dropped its order.
+**Found by** the tester models of attachments and of leads. After both hubs were restored, a depot evicted about 258 photos that then existed nowhere. While a replaced hub was empty, a depot evicted 39 of 60, and a tablet dropped its order.
 
 **Cause.** The watermark of what two hubs hold only grew, was stored, and outlived the session that had proved it. A depot also relayed a confirmation for as long as it kept the eviction marker.
 
@@ -14,7 +14,7 @@ once after it has answered a manual link. The old, growing value remains only to
 
 **Options that lost.** Lowering the stored value when a checkpoint shows a loss does not reach a tablet behind a depot. An expiry time would still allow evictions within it.
 
-**Second fix.** The tester of the photo fixes pointed out that an offline node with a full disk still evicted on its last report, and a manual depot repeated its report for good.
+**Second fix.** The tester model of the photo fixes pointed out that an offline node with a full disk still evicted on its last report, and a manual depot repeated its report for good.
 Such a node now refuses the new attachment, and a manual link's report ends after 5 minutes: `TestTabletEvictsForANewAttachmentOnlyWhileConnected`, `TestReportOfAManualDepotExpires`.
 
 **Third fix.** A restore of both hubs within those 5 minutes went unnoticed. Reading the code showed a second way: a manual tablet's download from a depot of the same epoch
@@ -32,7 +32,7 @@ Ending the report with the session would have been simpler, but no manual client
 `TestReleaseEvictsNoConfirmedDownloadOnAWithdrawnReport` shows that, and is expected to fail.
 A depot of 0.3.0 would confirm its clients' removals on the report of a single copy, so it gets none. `TestReleaseDepotEvictsNothingOnAWithdrawnReport` is expected to fail.
 
-A connected tablet of 0.3.0 also ignores the report until its upload is complete. The tester of the fourth fix lost 258 of 400 photos that way, after a restore of both hubs.
+A connected tablet of 0.3.0 also ignores the report until its upload is complete. The tester model of the fourth fix lost 258 of 400 photos that way, after a restore of both hubs.
 An acknowledgement that 0.3.0 would accept earlier would have to confirm documents that the hub lacks.
 
 **Attempt that failed.** Omitting `CapabilityOnDemand` from the `Hello` for such clients kept all 400. But they then download everything and evict nothing, also while both hubs run

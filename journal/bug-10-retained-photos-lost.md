@@ -1,6 +1,6 @@
 # Bug 10: retained photos were lost, and offline edits stranded
 
-**Found by** the tester of known limits, by replacing the disks of both hubs in turn, and by filling a hub for 20 s.
+**Found by** the tester model of known limits, by replacing the disks of both hubs in turn, and by filling a hub for 20 s.
 
 **Cause.** A hub retained only what it had itself seen removed. A shortage ended every retention, even if that made no room. An edit whose content was gone was refused until its author removed the attachment.
 

@@ -1,6 +1,6 @@
 # Bug 100: a restored hub stopped retaining photos
 
-**Found by** the tester of the operator's tools, with a backup that preceded the first on-demand sync.
+**Found by** the tester model of the operator's tools, with a backup that preceded the first on-demand sync.
 
 **Cause.** The record of on-demand nodes is a setting, which a restore reverts.
 

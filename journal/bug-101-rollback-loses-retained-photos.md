@@ -1,6 +1,6 @@
 # Bug 101: a rollback of both hubs to 0.2.0 loses retained photos (open)
 
-**Found by** the tester of the operator's tools. An on-demand tablet's offline edit kept a removed photo, and both rolled-back hubs refused it.
+**Found by** the tester model of the operator's tools. An on-demand tablet's offline edit kept a removed photo, and both rolled-back hubs refused it.
 
 **Cause.** Release 0.2.0 neither retains nor copies removed attachments, and accepts no leaf without them.
 

@@ -1,6 +1,6 @@
 # Bug 102: after a restore of the only hub, depots kept users and rights that it had lost
 
-**Found by** the tester of the operator's tools.
+**Found by** the tester model of the operator's tools.
 
 **Symptom.** A later admin was not listed, could not be removed, and still read every order on the depot.
 

@@ -1,6 +1,6 @@
 # Bug 103: a rebuild discarded the fingerprints of intact documents
 
-**Found.** The tester of the operator's tools. After a repair of the only hub, a stock client's pruned revision revived a deleted order.
+**Found.** The tester model of the operator's tools. After a repair of the only hub, a stock client's pruned revision revived a deleted order.
 
 **Cause.** A fingerprint is wrong for a document that reverts, so the rebuild dropped them all.
 

@@ -1,6 +1,6 @@
 # Bug 104: `COPPICE_URL` and `COPPICE_TOKEN` overrode flags
 
-**Found.** The tester of the operator's tools. `sync --config depot.toml` synced the hub, and `export --admin-password-file` wrote only the token's
+**Found.** The tester model of the operator's tools. `sync --config depot.toml` synced the hub, and `export --admin-password-file` wrote only the token's
 channels.
 
 **Cause.** Each variable was compared only with its own flag.

@@ -1,6 +1,6 @@
 # Bug 105: `backup` succeeded with a file that could not be restored
 
-**Found.** The tester of the operator's tools, behind nginx: with a maintenance page, and with HTTP/1.0, which hides an aborted response.
+**Found.** The tester model of the operator's tools, behind nginx: with a maintenance page, and with HTTP/1.0, which hides an aborted response.
 
 **Cause.** The command saved any body with the status 200.
 

@@ -1,6 +1,6 @@
 # Bug 106: `import` failed on an idle server for orders with about 12 MB of photos
 
-**Found by** the tester of the operator's tools. Three attempts in a row ended with "buffering too many large requests".
+**Found by** the tester model of the operator's tools. Three attempts in a row ended with "buffering too many large requests".
 
 **Cause.** Four batches of any size were in flight, the server reserves five times each document, and the command did not retry.
 

@@ -1,6 +1,6 @@
 # Bug 107: a second restore locked out the nodes that had renewed in between
 
-**Found by** the tester of the operator's tools.
+**Found by** the tester model of the operator's tools.
 
 **Symptom.** 401, "signing key is not known", although an earlier token was still valid.
 

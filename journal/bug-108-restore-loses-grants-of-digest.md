@@ -1,6 +1,6 @@
 # Bug 108: a restore invalidated a later token with many channels
 
-**Found by** the tester of the operator's tools.
+**Found by** the tester model of the operator's tools.
 
 **Symptom.** The hub answered 401 to the depot, which then answered 503 to its tablets.
 

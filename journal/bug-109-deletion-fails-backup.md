@@ -1,6 +1,6 @@
 # Bug 109: deleting a database failed a running backup
 
-**Found.** The tester of the operator's tools. The backup ended with "unexpected EOF".
+**Found.** The tester model of the operator's tools. The backup ended with "unexpected EOF".
 
 **Cause.** The deletion removed the attachments at once, although the backup's snapshot named them.
 

@@ -1,6 +1,6 @@
 # Bug 11: an edit was refused as "content gone" while the content existed
 
-**Found by** the tester of attachments, in three ways: a depot with a new disk, a depot whose tablet alone had the photo, and damage on a server that gave a mere reader a refused edit.
+**Found by** the tester model of attachments, in three ways: a depot with a new disk, a depot whose tablet alone had the photo, and damage on a server that gave a mere reader a refused edit.
 
 **Cause.** Every failure of the download counted as absence, also when nobody had been asked. A lost attachment was requested as a document, whose failure deferred it.
 

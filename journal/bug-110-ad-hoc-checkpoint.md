@@ -1,6 +1,6 @@
 # Bug 110: a `_replicate` kept a hidden edit from returning to a restored hub
 
-**Found by** the tester of the core.
+**Found by** the tester model of the core.
 
 **How it showed.** The only hub was restored without an edit that a tablet had hidden. The tablet ran `_replicate` with its link's credential before its next sync. No sync then uploaded the edit, and all reported success.
 

@@ -1,6 +1,6 @@
 # Bug 111: after a restore, a tablet lacked an order that was reassigned during its sync
 
-**Found by** the tester of the core.
+**Found by** the tester model of the core.
 
 **How it showed.** An order moved between the hub's scan and its answer to the tablet's request. The only hub was then restored to before the move. The tablet never got the order back, and was `caught_up`.
 

@@ -1,6 +1,6 @@
 # Bug 113: a full tablet repeated a wrong roaming hint
 
-**Found by** the tester of the core, whose report and scripts are lost. This entry is reconstructed from the fix and its test; the report may have given it another of the numbers 112 to 118 and 121.
+**Found by** the tester model of the core, whose report and scripts are lost. This entry is reconstructed from the fix and its test; the report may have given it another of the numbers 112 to 118 and 121.
 
 **Symptom.** The sync failed with "the states that the server skipped differ from this node's".
 

@@ -1,6 +1,6 @@
 # Bug 115: a hot document with many large leaves did not arrive
 
-**Found by** the tester of the core, whose report and scripts are lost.
+**Found by** the tester model of the core, whose report and scripts are lost.
 
 **Symptom.** A document has 8 leaves of 4 MB, one of which is replaced every 125 ms. After 7 s at 8 MB/s, the tablet had no state of it.
 

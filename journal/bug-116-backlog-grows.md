@@ -1,6 +1,6 @@
 # Bug 116: interruptions grew a full backlog of downloads
 
-**Found by** the tester of the core, whose report and scripts are lost. This entry is reconstructed from the fix and its test; the report may have given it another of the numbers 112 to 118 and 121.
+**Found by** the tester model of the core, whose report and scripts are lost. This entry is reconstructed from the fix and its test; the report may have given it another of the numbers 112 to 118 and 121.
 
 **Symptom.** With a limit of 16 queued downloads, the checkpoint listed 291. At the default limit, it could reach the count that ends sessions.
 

@@ -1,6 +1,6 @@
 # Bug 119: an overruled resolution left one leaf with another crew, unlisted
 
-**Found by** the tester of the core.
+**Found by** the tester model of the core.
 
 **How it showed.** A tablet resolved a conflict for its crew's leaf while the hub deleted that leaf. The only live leaf then named crew-2, was routed to crew-3, and no conflict was listed.
 

@@ -1,6 +1,6 @@
 # Bug 12: a `Save` that `Close` overtook overwrote a stored photo
 
-**Found by** the tester of the embedded API, and shown as a loss by the tester of the leads.
+**Found by** the tester model of the embedded API, and shown as a loss by the tester model of the leads.
 
 **Symptom.** After `Close` and `Open`, the old `Save` removed the new store's temporary file, or renamed it over a stored photo.
 

@@ -1,6 +1,6 @@
 # Bug 123: a `selector` pull copied a deferred document that no longer matched
 
-**Found by** the tester of the fixes of sync, as a regression from the fix of bug 31.
+**Found by** the tester model of the fixes of sync, as a regression from the fix of bug 31.
 
 **Cause.** The selector applied only to the feed. A deferred document is requested by its id.
 

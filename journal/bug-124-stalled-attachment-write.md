@@ -1,6 +1,6 @@
 # Bug 124: an attachment write hung on a stalled disk, and `/_up` stayed 200
 
-**Found by** the tester of the fixes of sync, as the rest of bug 71.
+**Found by** the tester model of the fixes of sync, as the rest of bug 71.
 
 **Cause.** Only the engine's files had a timeout. An idle server that stored a photo never touched them.
 

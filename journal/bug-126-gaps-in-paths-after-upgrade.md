@@ -1,6 +1,6 @@
 # Bug 126: a tablet kept the gaps that 0.3.0 left in its paths
 
-**Found by** the tester of the fixes of sync, as the rest of bug 27. A tablet that caught up under 0.3.0 still showed that bug's false conflicts after the upgrade,
+**Found by** the tester model of the fixes of sync, as the rest of bug 27. A tablet that caught up under 0.3.0 still showed that bug's false conflicts after the upgrade,
 for the revisions that it skipped then, until a server with the path had merged either state.
 
 **Cause.** Paths are outside the digest, so an equal state is never sent again.

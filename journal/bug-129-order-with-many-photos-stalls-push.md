@@ -1,6 +1,6 @@
 # Bug 129: one order with about 68 MB of photos stopped a PouchDB device's push
 
-**Found by** the tester of clients and connectors.
+**Found by** the tester model of clients and connectors.
 
 **Symptom.** Every `_bulk_docs` with that order got 413, so no later order arrived either.
 

@@ -1,6 +1,6 @@
 # Bug 13: commands followed the URL of another node
 
-**Found.** The tester of the operator's tools. `sync` on a killed tablet's moved directory printed "Caught up" for the node that had taken its port.
+**Found.** The tester model of the operator's tools. `sync` on a killed tablet's moved directory printed "Caught up" for the node that had taken its port.
 
 **Cause.** `server-url` was trusted whenever anything answered there. A kill or a copy leaves it behind.
 

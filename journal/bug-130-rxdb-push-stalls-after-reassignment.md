@@ -1,6 +1,6 @@
 # Bug 130: an offline edit of a reassigned order stopped an RxDB device's push
 
-**Found by** the tester of clients and connectors.
+**Found by** the tester model of clients and connectors.
 
 **Symptom.** RxDB retried without end, and no later order arrived.
 

@@ -1,6 +1,6 @@
 # Bug 133: one slow upload made a server refuse other devices' pushes
 
-**Found by** the tester of clients and connectors.
+**Found by** the tester model of clients and connectors.
 
 **Symptom.** While 56 MB of one order were arriving slowly, every other push with a photo got 503.
 

@@ -1,6 +1,6 @@
 # Bug 134: a 503 during a depot's start ended RxDB's live pull
 
-**Found by** the tester of clients and connectors.
+**Found by** the tester model of clients and connectors.
 
 **Symptom.** The device got no further change, and had an unhandled `TypeError`.
 

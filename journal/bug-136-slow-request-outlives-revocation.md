@@ -1,6 +1,6 @@
 # Bug 136: slow requests kept reading and writing after a revocation
 
-**Found by** the tester of clients and connectors.
+**Found by** the tester model of clients and connectors.
 
 **Symptom.** `_all_docs` and `_find` returned an order written after the revocation, and `_bulk_docs` stored one sent after it.
 

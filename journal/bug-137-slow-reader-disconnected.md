@@ -1,6 +1,6 @@
 # Bug 137: a reader at ten times the minimum rate was disconnected
 
-**Found by** the tester of clients and connectors.
+**Found by** the tester model of clients and connectors.
 
 **Symptom.** A client that read 11 KB/s got 3.9 of 30 MB.
 

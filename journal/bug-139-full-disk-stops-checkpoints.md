@@ -1,6 +1,6 @@
 # Bug 139: on a full disk, copies by CouchDB's protocol stopped at the first checkpoint
 
-**Found by** the tester of clients and connectors.
+**Found by** the tester model of clients and connectors.
 
 **Symptom.** Pushes to CouchDB and PouchDB's pulls got 507, with 60 MB free.
 

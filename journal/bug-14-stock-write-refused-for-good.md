@@ -1,6 +1,6 @@
 # Bug 14: a stock device's deletion or edit was refused for good
 
-**Found by** the testers of the clients and of access. After a restore, or at a depot that was cut off, PouchDB got a `forbidden` row and moved its checkpoint on. So did a device whose credential had been replaced.
+**Found by** the tester models of the clients and of access. After a restore, or at a depot that was cut off, PouchDB got a `forbidden` row and moved its checkpoint on. So did a device whose credential had been replaced.
 
 **Cause.** The write rules depend on the stored channel history, so the verdict depended on the order of arrival. Former grants applied only to native sync.
 

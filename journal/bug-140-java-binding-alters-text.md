@@ -1,6 +1,6 @@
 # Bug 140: the Java binding alters cut text, and `WaitUntilReady` succeeded after `Close`
 
-**Found by** the tester of clients and connectors.
+**Found by** the tester model of clients and connectors.
 
 **Symptom.** A string that ends inside a surrogate pair is stored with U+FFFD. `WaitUntilReady` returned nil on a closed database.
 

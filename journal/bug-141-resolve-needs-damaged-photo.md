@@ -1,6 +1,6 @@
 # Bug 141: `_resolve` got 412 if a losing leaf's photo was damaged on that node
 
-**Found by** the tester of clients and connectors.
+**Found by** the tester model of clients and connectors.
 
 **Symptom.** `missing_stub` for a request without stubs.
 

@@ -1,6 +1,6 @@
 # Bug 142: after an upgrade, a depot denied a valid user its rights or its login
 
-**Found by** the tester of the routing and credential fixes. The fix of [bug 53](bug-53-grant-change-restores-password.md) caused it.
+**Found by** the tester model of the routing and credential fixes. The fix of [bug 53](bug-53-grant-change-restores-password.md) caused it.
 
 **Symptom.** After a restore under 0.3.0 and a later upgrade, the depot answered 404 or 401 where the hub answered 200, even after `user set`.
 

@@ -1,6 +1,6 @@
 # Bug 143: an older depot's handover also went to the overruled crew
 
-**Found by** the tester of the routing fixes. The [ranks](bug-61-overruled-entries.md) made it reachable.
+**Found by** the tester model of the routing fixes. The [ranks](bug-61-overruled-entries.md) made it reachable.
 
 **How it showed.** A 0.3.0 depot handed an order to a former channel, and pulled the hub's restatement before it uploaded. The hub then routed the order to that channel and to an overruled depot's.
 

@@ -1,6 +1,6 @@
 # Bug 144: an older depot's deletion met an edit without a delete conflict
 
-**Found by** the tester of the routing fixes.
+**Found by** the tester model of the routing fixes.
 
 **How it showed.** A 0.3.0 depot deleted a wide order, pulled the hub's edit, and uploaded both. No node listed a conflict.
 
@@ -8,7 +8,7 @@
 
 **Fix.** From a sender of an earlier release, a single new tombstone whose parent is an ancestor of the only live leaf opens the delete conflict, as from a stock peer.
 
-The first version had no effect: only the scenario files set the flag of an earlier release. Two testers found that. A session now sets it.
+The first version had no effect: only the scenario files set the flag of an earlier release. Two tester models found that. A session now sets it.
 
 **Tests.** `TestDeletionThatAnEarlierReleaseHasJoinedIsADeleteConflict`, and the two scenarios of an older depot's tombstone in `testdata/other_writers.txt`. **Cost.** None measured.
 

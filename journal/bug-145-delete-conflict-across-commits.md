@@ -1,6 +1,6 @@
 # Bug 145: a large stock batch lost a delete conflict
 
-**Found by** the tester of the routing fixes.
+**Found by** the tester model of the routing fixes.
 
 **How it showed.** If an edit and its concurrent tombstone fell into different commits of one `_bulk_docs`, no conflict was listed.
 

@@ -1,6 +1,6 @@
 # Bugs 146 to 149: placeholder revisions lost photos and made conflicts
 
-**Found by** the tester of the photo fixes, in 3e91db0, the first fix of bugs 10 and 11.
+**Found by** the tester model of the photo fixes, in 3e91db0, the first fix of bugs 10 and 11.
 
 | Bug | Symptom | Test |
 |---|---|---|

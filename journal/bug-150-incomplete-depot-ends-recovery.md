@@ -1,6 +1,6 @@
 # Bug 150: an incomplete depot ended a restored tablet's recovery
 
-**Found by** the tester of the fix of bug 32. A depot that answered 503 for documents that it had not recovered let a restored tablet complete, and the tablet then denied its own write.
+**Found by** the tester model of the fix of bug 32. A depot that answered 503 for documents that it had not recovered let a restored tablet complete, and the tablet then denied its own write.
 
 **Cause.** Only a hub told anybody that it was incomplete, and only other hubs.
 

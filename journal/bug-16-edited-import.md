@@ -1,6 +1,6 @@
 # Bug 16: `import` lost edits, changed winners and revived deletions
 
-**Found by** earlier testers, and stated as limits in the manual.
+**Found by** earlier tester models, and stated as limits in the manual.
 
 **Cause.** An edited line of another tool's export kept its revision id, which replication then superseded. `--edited` converted each line alone.
 

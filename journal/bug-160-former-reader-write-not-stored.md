@@ -1,6 +1,6 @@
 # Bug 160: a former crew's write was acknowledged and not stored
 
-**Found by** the second tester of clients and connectors.
+**Found by** the second tester model of clients and connectors.
 
 **Symptom.** A write without `_rev` that restored a reassigned order's first content got `ok`, and added no leaf.
 

@@ -1,6 +1,6 @@
 # Bug 161: pulls by channel invented a delete conflict
 
-**Found by** the second tester of clients and connectors.
+**Found by** the second tester model of clients and connectors.
 
 **Symptom.** With one `_replicate` for each crew, an order that was reassigned and resolved in CouchDB got a delete conflict. Its former crew read the new body.
 

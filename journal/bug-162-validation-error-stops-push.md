@@ -1,6 +1,6 @@
 # Bug 162: a validation function that threw an array stopped a whole push
 
-**Found by** the second tester of clients and connectors.
+**Found by** the second tester model of clients and connectors.
 
 **Symptom.** Every `_replicate` answered 502, and valid documents never arrived.
 

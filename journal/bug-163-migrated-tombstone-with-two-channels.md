@@ -1,6 +1,6 @@
 # Bug 163: a migrated tombstone refused an edit that keeps an ungranted channel
 
-**Found by** the second tester of clients and connectors.
+**Found by** the second tester model of clients and connectors.
 
 **Symptom.** An order of a crew and the office arrived from CouchDB as a tombstone. The crew's offline edit was `forbidden`, and stayed pending until it expired.
 

@@ -1,6 +1,6 @@
 # Bug 164: a password change discarded a user's pending revisions
 
-**Found by** the second tester of clients and connectors.
+**Found by** the second tester model of clients and connectors.
 
 **Symptom.** An edit that waited for its document was never applied, although the user's grants were unchanged.
 

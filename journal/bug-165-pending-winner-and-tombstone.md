@@ -1,6 +1,6 @@
 # Bug 165: a resolution deleted the order while its winner was pending
 
-**Found by** the second tester of clients and connectors.
+**Found by** the second tester model of clients and connectors.
 
 **Symptom.** A roaming device pushed a resolved conflict. The order read as deleted, and later had a false delete conflict.
 

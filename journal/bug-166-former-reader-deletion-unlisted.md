@@ -1,6 +1,6 @@
 # Bug 166: a former crew's deletion without `_rev` had no visible effect
 
-**Found by** the second tester of clients and connectors.
+**Found by** the second tester model of clients and connectors.
 
 **Symptom.** The deletion of a reassigned order got `ok`, and no conflict was listed.
 

@@ -1,6 +1,6 @@
 # Bug 167: `_index` on a depot failed every later sync
 
-**Found by** the second tester of clients and connectors.
+**Found by** the second tester model of clients and connectors.
 
 **Symptom.** `_sync` answered 502 until the index was deleted.
 

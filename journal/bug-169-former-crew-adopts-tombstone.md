@@ -1,6 +1,6 @@
 # Bug 169: a former crew adopted a migrated tombstone, and read the new crew's edit
 
-**Found by** the second tester of clients and connectors.
+**Found by** the second tester model of clients and connectors.
 
 **Symptom.** An order was reassigned and deleted in CouchDB. After the migration, the former crew synced its stale copy or its edit, and then received the new crew's offline edit.
 

@@ -1,6 +1,6 @@
 # Bug 17: a push to a CouchDB cluster succeeded without the quorum
 
-**Found by** the tester of the known limits, with a shard map that names a stopped node. The push reported success with one of two copies stored.
+**Found by** the tester model of the known limits, with a shard map that names a stopped node. The push reported success with one of two copies stored.
 
 **Cause.** The connector waited for a 202, but CouchDB 3.3.1 answers 201 to `new_edits:false` whatever its quorum. It does answer 202 to a local document, and that was ignored.
 

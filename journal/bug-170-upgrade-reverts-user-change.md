@@ -1,6 +1,6 @@
 # Bug 170: an upgraded hub reverted its peer's changes of users
 
-**Found by** the second tester of the operator's tools. The fix of [bug 142](bug-142-upgraded-depot-denies-user.md) caused it.
+**Found by** the second tester model of the operator's tools. The fix of [bug 142](bug-142-upgraded-depot-denies-user.md) caused it.
 
 **Symptom.** A hub started after its upgrade while its peer was absent. A replaced password and a withdrawn grant returned, and an added grant was lost.
 

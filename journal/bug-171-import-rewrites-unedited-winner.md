@@ -1,6 +1,6 @@
 # Bug 171: `import` rewrote an unedited winner, which then outranked its later edit
 
-**Found by** the tester of the operator's tools, who edited only the losing line of a conflict while a tablet completed the winner.
+**Found by** the tester model of the operator's tools, who edited only the losing line of a conflict while a tablet completed the winner.
 The import made a third leaf with the winner's old content, and that won.
 
 **Cause.** The fix of bug 16 kept a winner by giving it new revisions, also if it was unedited. Such a copy is concurrent with every real edit of the winner.

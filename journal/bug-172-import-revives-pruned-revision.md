@@ -1,6 +1,6 @@
 # Bug 172: after `export --history` and `import`, a returning tablet revived a deleted order
 
-**Found by** the tester of the operator's tools. A tablet held generation 1 while the hub edited past `revs_limit` and the database was moved.
+**Found by** the tester model of the operator's tools. A tablet held generation 1 while the hub edited past `revs_limit` and the database was moved.
 Its unedited revisions came back as a live leaf of a deleted order, and as a false conflict.
 
 **Cause.** The export had neither the version vector nor the fingerprints, so nothing showed that a pruned revision was superseded.

@@ -1,6 +1,6 @@
 # Bug 173: a signing key that a restore had lost could not be revoked
 
-**Found by** the second tester of the operator's tools.
+**Found by** the second tester model of the operator's tools.
 
 **Symptom.** `key revoke` failed on the restored hub, and depots accepted the key's tokens.
 

@@ -1,6 +1,6 @@
 # Bug 174: a depot kept a removal that its hub had lost
 
-**Found by** the second tester of the operator's tools. The fix of [bug 53](bug-53-grant-change-restores-password.md) caused it.
+**Found by** the second tester model of the operator's tools. The fix of [bug 53](bug-53-grant-change-restores-password.md) caused it.
 
 **Symptom.** A user that was set again on the restored hub got 401 on a depot that had been offline, also after another `user set`.
 

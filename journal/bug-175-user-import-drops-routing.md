@@ -1,6 +1,6 @@
 # Bug 175: `import` by a user dropped the routing without a message
 
-**Found by** the tester of the operator's tools, who imported an `export --history` as a user with `*` for read and write. The command exited with 0,
+**Found by** the tester model of the operator's tools, who imported an `export --history` as a user with `*` for read and write. The command exited with 0,
 the former crew read a reassigned order, and a cancelled order lost its delete conflict.
 
 **Cause.** The store applies `routing` only for an administrator or a hub, and stored anybody else's line without it.

@@ -1,6 +1,6 @@
 # Bug 176: a tablet's handover beat a depot's concurrent move
 
-**Found by** the tester of the core. The fix of [bug 61](bug-61-overruled-entries.md) caused it.
+**Found by** the tester model of the core. The fix of [bug 61](bug-61-overruled-entries.md) caused it.
 
 **How it showed.** A hub dispatched an order. Its depot and its tablet both moved it on, and the tablet reached the hub first. The tablet's move held.
 

@@ -1,6 +1,6 @@
 # Bug 177: an upgrade returned an order that was created in two channels
 
-**Found by** a tester of the routing fixes. The fix of [bug 63](bug-63-stale-register.md) caused it.
+**Found by** a tester model of the routing fixes. The fix of [bug 63](bug-63-stale-register.md) caused it.
 
 **How it showed.** A 0.3.0 hub moved such an order, which then got a stale edit or was deleted. After the other hub's upgrade from 0.2.0, the former crew read it again.
 

@@ -1,6 +1,6 @@
 # Bug 18: a pull skipped changes after the CouchDB source was restored
 
-**Found by** the tester of the known limits. With a source that refuses checkpoints, or after two restores that broke no request, 20 of 30 later documents never arrived.
+**Found by** the tester model of the known limits. With a source that refuses checkpoints, or after two restores that broke no request, 20 of 30 later documents never arrived.
 
 **Cause.** A restored source issues sequences again. Only a checkpoint write revealed a restore, and only one that undid that write.
 
@@ -18,7 +18,7 @@ That downloads the bodies of the last two pages with each check. Test: `TestPull
 
 **Pruned revisions.** A reading of the fix gave this lead, and CouchDB 3.3.1 with a `_revs_limit` of 1 confirmed that it reports an edited document's listed revision as missing.
 Each such edit restarted the session, and five in a row failed the call. A revision that was its document's only leaf, and is older than the whole history of the source's winner, is now no evidence.
-The first rule lacked "only leaf". The tester of that fix showed that it excused a lost old branch of a long document, and so skipped changes.
+The first rule lacked "only leaf". The tester model of that fix showed that it excused a lost old branch of a long document, and so skipped changes.
 Beside other leaves, or with a selector, pruning still restarts the session.
 Tests: `TestPullDoesNotTakeAPrunedRevisionForARestore`, `TestPullDoesNotTakeALostBranchForAPrunedRevision`.
 

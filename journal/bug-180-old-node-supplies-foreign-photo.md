@@ -1,6 +1,6 @@
 # Bug 180: an earlier release supplies another document's photo
 
-**Found by** the developer of the fix of [bug 146](bug-146-placeholder-revisions.md), which causes it.
+**Found by** the developer model of the fix of [bug 146](bug-146-placeholder-revisions.md), which causes it.
 
 **Symptom.** A modified device uploads a document that names a foreign photo by its SHA-256 and length. The hub stores it as missing. An earlier release that holds both documents supplies the photo.
 

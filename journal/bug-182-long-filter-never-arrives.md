@@ -1,6 +1,6 @@
 # Bug 182: a pull with many `doc_ids` never progressed on short connections
 
-**Found by** a developer, from a lead.
+**Found by** a developer model, from a lead.
 
 **Symptom.** An ad hoc pull of 6,000 ids failed on connections that break after 42 KB.
 

@@ -1,6 +1,6 @@
 # Bug 183: the checkpoints of ad hoc filters never expired
 
-**Found by** a developer, from a lead.
+**Found by** a developer model, from a lead.
 
 **Symptom.** Each distinct filter left a checkpoint on the receiver for good.
 

@@ -1,6 +1,6 @@
 # Bug 185: three requests that CouchDB accepts were refused
 
-**Found by** the tester of clients and connectors. The manual listed them as differences.
+**Found by** the tester model of clients and connectors. The manual listed them as differences.
 
 | Request | Symptom | Fix |
 |---|---|---|
@@ -10,7 +10,7 @@
 
 The expected answers are those of CouchDB 3.3.1 to the same requests. A replicated revision still needs the digest, since after a `COPY` one position can hold two contents (bug 44).
 
-**A failed attempt.** Matching by `revpos` alone, as CouchDB does, acknowledged a resolution that named the other leaf's photo, and kept the winner's. The tester of that fix found it.
+**A failed attempt.** Matching by `revpos` alone, as CouchDB does, acknowledged a resolution that named the other leaf's photo, and kept the winner's. The tester model of that fix found it.
 
 **Tests.** `TestLocalDocumentIsTheSourceOrDestinationOfACopy`, `TestTombstoneOfAnAbsentLocalDocumentIsAccepted`, `TestStubOfAnEditMatchesByItsRevisionPosition`.
 

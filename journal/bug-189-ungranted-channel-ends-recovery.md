@@ -1,6 +1,6 @@
 # Bug 189: an incomplete depot ended the recovery of a tablet with an ungranted channel
 
-**Found by** the third tester of the operator's tools. The restored tablet answered 404 for its own write.
+**Found by** the third tester model of the operator's tools. The restored tablet answered 404 for its own write.
 
 **Cause.** A session that lacked a channel reported no delivery. The end of the round stood in for one, and ignored that the server was incomplete.
 

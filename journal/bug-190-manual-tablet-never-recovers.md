@@ -1,6 +1,6 @@
 # Bug 190: a restored tablet with a manual link never recovered behind an incomplete depot
 
-**Found by** the third tester of the operator's tools. The fix of [bug 150](bug-150-incomplete-depot-ends-recovery.md) caused it.
+**Found by** the third tester model of the operator's tools. The fix of [bug 150](bug-150-incomplete-depot-ends-recovery.md) caused it.
 
 **Symptom.** Each sync succeeded and reported `caught_up`, while reads answered 503. The hub, its second upstream, was never asked.
 

@@ -1,6 +1,6 @@
 # Bug 191: a creation over a hidden or dropped order was acknowledged and not stored
 
-**Found by** the tester of the fix of bug 160.
+**Found by** the tester model of the fix of bug 160.
 
 **Symptom.** A former crew wrote a reassigned order with its first content and without `_rev`, at its own depot or tablet. The reply was `ok`, and no node had a leaf for it.
 

@@ -1,6 +1,6 @@
 # Bug 192: a resolution's tombstone arrived without its winner
 
-**Found by** the tester of the fixes to stock clients, and the tester of the APIs. The fixes of bugs 161, 162 and 165 had each covered one trigger.
+**Found by** the tester model of the fixes to stock clients, and the tester model of the APIs. The fixes of bugs 161, 162 and 165 had each covered one trigger.
 
 **Symptom.** A live order read as deleted. When the winner followed, it had a false delete conflict, and the former crew could read it.
 
@@ -10,7 +10,7 @@
 | A `selector` passes the tombstone only | The pull checked only `channels`, and the push nothing | Both omit the tombstones of a live document if the target would have no live leaf |
 | Coppice refuses the winner for a limit, invalid `channels`, a stub, or a creation outside the grants | Only a pending winner held its tombstone back | The tombstone gets the winner's error. The replicator offers it again with the corrected winner |
 
-**A failed attempt.** At first any refused live revision held back every tombstone, so one invalid loser blocked all resolutions. The tester of that fix found it.
+**A failed attempt.** At first any refused live revision held back every tombstone, so one invalid loser blocked all resolutions. The tester model of that fix found it.
 A tombstone is now withheld only if no live leaf would remain in the current channels (bug 228).
 
 **Tests.** `TestInvalidLoserHoldsBackNoTombstone`, `TestInvalidLoserHoldsBackOnlyTheDeletionOfTheLastLeaf`,

@@ -1,6 +1,6 @@
 # Bug 193: a depot reported an index change as uploaded that the hub had ignored
 
-**Found by** the tester of the fixes to stock clients.
+**Found by** the tester model of the fixes to stock clients.
 
 **Symptom.** After `DELETE /{db}/_index/...`, or `POST` with `channels`, on a depot, the depot and the hub differed for good, and every sync succeeded.
 

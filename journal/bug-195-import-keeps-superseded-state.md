@@ -1,6 +1,6 @@
 # Bug 195: an import kept superseded leaves, and reopened a delete conflict
 
-**Found by** the tester of the operator's tools, after the fix of bug 172.
+**Found by** the tester model of the operator's tools, after the fix of bug 172.
 
 | Trigger | Symptom | Cause | Fix |
 |---|---|---|---|
@@ -10,7 +10,7 @@
 | An offline device resolves a delete conflict, or recreates a deleted order, during the move | The conflict opens again | An imported tombstone had only a new dot, so the device seemed not to have seen it | Each leaf also keeps its exported dots |
 | The source edits and deletes a document that the target has edited | No delete conflict is listed | The import guessed as for a stock peer | The `ancestry` tells that the document is deleted |
 
-The tester of the first three fixes found the last two triggers.
+The tester model of the first three fixes found the last two triggers.
 
 **Tests.** `TestImportedTombstoneIsKnownToAnOfflineResolution`, `TestImportedDeletionOfALaterEditConflictsWithTheTargetsOwn`,
 `TestLaterExportSupersedesThePrunedLeavesOfAnEarlierOne`, `TestImportedDocumentThatIsPrunedLaterSupersedesACopy`, `TestLaterExportDecidesTheDeleteConflictOfItsOwnLeaves`.

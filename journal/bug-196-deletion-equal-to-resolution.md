@@ -1,6 +1,6 @@
 # Bug 196: a deletion vanished if a resolution had written the identical tombstone
 
-**Found by** the tester of client histories.
+**Found by** the tester model of client histories.
 
 **Symptom.** A former crew deleted an order whose leaf the hub had meanwhile discarded in a resolution. The order stayed live, and no node listed a delete conflict.
 

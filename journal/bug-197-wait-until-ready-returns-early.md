@@ -1,6 +1,6 @@
 # Bug 197: `WaitUntilReady` returned while listings failed with `ErrNotReady`
 
-**Found by** the tester of the embedded API. The fix of [bug 32](bug-32-recovery-without-documents.md) caused it.
+**Found by** the tester model of the embedded API. The fix of [bug 32](bug-32-recovery-without-documents.md) caused it.
 
 **Cause.** The call read only the verdict, and not whether unrecovered documents refuse listings. So the documented retry loop spun.
 

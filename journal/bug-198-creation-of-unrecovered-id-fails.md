@@ -1,6 +1,6 @@
 # Bug 198: a tablet refused to create an id that its first sync had deferred
 
-**Found by** the tester of the embedded API. The fix of [bug 32](bug-32-recovery-without-documents.md) caused it.
+**Found by** the tester model of the embedded API. The fix of [bug 32](bug-32-recovery-without-documents.md) caused it.
 
 **Cause.** Every write of an unrecovered id was refused, although a creation on a tablet never fails with `ErrNotReady`.
 

@@ -1,6 +1,6 @@
 # Bug 199: a restored hub removed a user that its absent peer still held
 
-**Found by** the tester of the operator's tools, from the lead of [bug 170](bug-170-upgrade-reverts-user-change.md).
+**Found by** the tester model of the operator's tools, from the lead of [bug 170](bug-170-upgrade-reverts-user-change.md).
 
 **Symptom.** A hub was restored and overridden while its peer was down. After the peer's return, a user that it had created got 401 everywhere.
 

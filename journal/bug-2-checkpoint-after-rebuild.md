@@ -1,6 +1,6 @@
 # Bug 2: a rebuild left the checkpoints of the CouchDB connector valid
 
-**Found.** The tester of the clients. After a repair, a pull reported success without the lost documents, and a push skipped writes made after the
+**Found.** The tester model of the clients. After a repair, a pull reported success without the lost documents, and a push skipped writes made after the
 repair.
 
 **Cause.** The connector keeps its checkpoints in `_local` documents, which a rebuild copies. The rebuild can also lower the sequence below a

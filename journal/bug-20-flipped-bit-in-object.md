@@ -1,6 +1,6 @@
 # Bug 20: a flipped bit in an object was not corrected
 
-**Found by** the tester of the leads.
+**Found by** the tester model of the leads.
 
 **Symptom.** The photo gave 500 even after `repair`, and every backup failed.
 

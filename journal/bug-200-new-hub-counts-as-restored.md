@@ -1,6 +1,6 @@
 # Bug 200: a hub that was never restored confirmed the revocation of a mistyped key
 
-**Found by** the tester of the operator's tools. The fix of [bug 173](bug-173-lost-key-cannot-be-revoked.md) caused it.
+**Found by** the tester model of the operator's tools. The fix of [bug 173](bug-173-lost-key-cannot-be-revoked.md) caused it.
 
 **Symptom.** `key revoke` with a wrong id exited with 0 on the second hub of a new fleet. Each depot's first report could also revoke any credential there.
 

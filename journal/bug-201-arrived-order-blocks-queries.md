@@ -1,6 +1,6 @@
 # Bug 201: an order that had arrived made every query of a new tablet fail
 
-**Found by** the tester of the embedded API. The fix of [bug 32](bug-32-recovery-without-documents.md) caused it.
+**Found by** the tester model of the embedded API. The fix of [bug 32](bug-32-recovery-without-documents.md) caused it.
 
 **Symptom.** A new tablet resumed its paused photos, and lost the network before the last one. Offline, the orders that had arrived gave `ErrNotReady`, and so did each query that met one.
 

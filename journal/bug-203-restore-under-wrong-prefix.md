@@ -1,6 +1,6 @@
 # Bug 203: after a restore under a wrong prefix, the node never held its objects
 
-**Found by** the tester of the operator's tools. The node ran with the right prefix, and lost its photo once the backup's hold was released.
+**Found by** the tester model of the operator's tools. The node ran with the right prefix, and lost its photo once the backup's hold was released.
 
 **Cause.** Since the fix of [bug 19](bug-19-needed-objects-deleted.md), `restore` wrote the hold and recorded it as written, whatever bucket it had reached.
 

@@ -1,6 +1,6 @@
 # Bug 204: two restored hubs answered 503 for good
 
-**Found by** the tester of the operator's tools, as a remainder of [bug 107](bug-107-restore-loses-key-of-renewal.md).
+**Found by** the tester model of the operator's tools, as a remainder of [bug 107](bug-107-restore-loses-key-of-renewal.md).
 
 **Symptom.** Each hub's token had been renewed with a key that the backups lacked. Both ran and reached each other, and neither caught up.
 

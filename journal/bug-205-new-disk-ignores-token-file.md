@@ -1,6 +1,6 @@
 # Bug 205: a node with a new disk never returned to its token file
 
-**Found by** the tester of the operator's tools, as a remainder of [bug 107](bug-107-restore-loses-key-of-renewal.md).
+**Found by** the tester model of the operator's tools, as a remainder of [bug 107](bug-107-restore-loses-key-of-renewal.md).
 
 **Symptom.** A restored hub lacked the key of a depot's renewal. With a new disk, the depot answered 503, although `TOKEN_FILE` was valid.
 

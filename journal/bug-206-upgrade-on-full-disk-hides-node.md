@@ -1,6 +1,6 @@
 # Bug 206: commands missed a node that was upgraded on a full disk
 
-**Found by** the tester of the operator's tools, as a remainder of [bug 94](bug-94-exit-codes.md).
+**Found by** the tester model of the operator's tools, as a remainder of [bug 94](bug-94-exit-codes.md).
 
 **Symptom.** The node served, and `backup`, `export` and `status` said that none was running.
 

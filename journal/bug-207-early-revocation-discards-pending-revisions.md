@@ -1,6 +1,6 @@
 # Bug 207: a new password or token still discarded pending revisions
 
-**Found by** a developer, from a lead of the review of [bug 164](bug-164-password-change-discards-pending-revisions.md). It was shown by a unit test only.
+**Found by** a developer model, from a lead of the review of [bug 164](bug-164-password-change-discards-pending-revisions.md). It was shown by a unit test only.
 
 **Symptom.** A stock device's revision that waited for its document was never applied, although its writer had lost no access.
 

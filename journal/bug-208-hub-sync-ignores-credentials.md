@@ -1,6 +1,6 @@
 # Bug 208: `coppice sync` on a hub succeeded although its credentials had not synced
 
-**Found by** the third tester of the operator's tools. The manual's rollback then lost a confirmed revocation.
+**Found by** the third tester model of the operator's tools. The manual's rollback then lost a confirmed revocation.
 
 **Cause.** The sync of `_auth` ran only on a manual link, and its error was dropped, which is right only for a node that uploads no credentials.
 

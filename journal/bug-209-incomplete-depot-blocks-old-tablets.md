@@ -1,6 +1,6 @@
 # Bug 209: one lost photo on a depot stopped every new tablet of 0.2.0 and 0.3.0
 
-**Found by** the third tester of the operator's tools. The fix of [bug 150](bug-150-incomplete-depot-ends-recovery.md) caused it.
+**Found by** the third tester model of the operator's tools. The fix of [bug 150](bug-150-incomplete-depot-ends-recovery.md) caused it.
 
 **Cause.** The depot told every client that it was incomplete, and only a tablet of this version serves in spite of that when it is new.
 

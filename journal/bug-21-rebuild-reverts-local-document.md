@@ -1,6 +1,6 @@
 # Bug 21: a rebuild without a manifest reverted `_local` documents
 
-**Found.** Known from the design of the salvage. The tester of the limits showed it with a constructed disk image.
+**Found.** Known from the design of the salvage. The tester model of the limits showed it with a constructed disk image.
 
 **Cause.** Without a manifest, leftover inputs of a compaction are read too. The output has the sequence number 0 and no deletions, so the inputs won.
 

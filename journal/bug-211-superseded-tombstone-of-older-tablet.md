@@ -1,6 +1,6 @@
 # Bug 211: an older tablet's superseded tombstone opened a delete conflict
 
-**Found by** the tester of client histories. The fix of bug 144 caused it.
+**Found by** the tester model of client histories. The fix of bug 144 caused it.
 
 **Symptom.** An older tablet and the hub deleted the same revision, and the hub created the order for another crew. After the tablet's sync, every server listed a delete conflict.
 

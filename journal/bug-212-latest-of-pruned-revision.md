@@ -1,6 +1,6 @@
 # Bug 212: `latest=true` answered 404 for a pruned revision
 
-**Found by** the tester who checks histories. `GET ?rev=R&latest=true` of a live document answered `missing` after more than `revs_limit` edits, while `open_revs` returned the descendant.
+**Found by** the tester model who checks histories. `GET ?rev=R&latest=true` of a live document answered `missing` after more than `revs_limit` edits, while `open_revs` returned the descendant.
 
 **Cause.** That request had a lookup of its own, which read no fingerprints.
 

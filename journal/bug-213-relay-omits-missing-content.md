@@ -1,6 +1,6 @@
 # Bug 213: a replication between two other servers never copied a document with missing content
 
-**Found by** the tester of the Go API. Every call gave 502.
+**Found by** the tester model of the Go API. Every call gave 502.
 
 **Cause.** A receiver stores such an edit only after a search of 10 s. The call ended before that, and deleted its temporary database with the search.
 

@@ -1,6 +1,6 @@
 # Bug 214: an upload hung if the disk stalled before its fsync
 
-**Found by** the tester of the operator's tools, as the rest of [bug 124](bug-124-stalled-attachment-write.md).
+**Found by** the tester model of the operator's tools, as the rest of [bug 124](bug-124-stalled-attachment-write.md).
 
 **Symptom.** On an idle server whose file operations all blocked, a photo's upload got no reply, and `/_up` stayed 200.
 

@@ -1,6 +1,6 @@
 # Bug 215: a confirmed channel refused an attested holder's edit
 
-**Found by** the tester of the fix of bug 163, which caused it.
+**Found by** the tester model of the fix of bug 163, which caused it.
 
 **Symptom.** A hub confirmed a channel, delivered the order and lost its disk. The other hub then refused the tablet's edit for good.
 

@@ -1,6 +1,6 @@
 # Bug 216: a repeated creation over a hidden order was not stored
 
-**Found by** the tester of the fix of bug 191.
+**Found by** the tester model of the fix of bug 191.
 
 **Symptom.** A former crew created a hidden order again, the dispatcher resolved that, and the crew wrote the same content once more. The reply named the superseded branch.
 

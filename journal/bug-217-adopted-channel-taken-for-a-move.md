@@ -1,6 +1,6 @@
 # Bug 217: a second hub took an adopted channel for a move
 
-**Found by** the tester of the fix of bug 15, which caused it.
+**Found by** the tester model of the fix of bug 15, which caused it.
 
 **Symptom.** A former crew uploaded its deletion of an order that was migrated and then deleted. The other hub routed the order to both crews, and the former one read the new crew's edit.
 

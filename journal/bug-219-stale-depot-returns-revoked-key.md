@@ -1,6 +1,6 @@
 # Bug 219: a stale depot returned a revoked signing key
 
-**Found by** the tester of the second fix of [bug 54](bug-54-revocations-that-do-not-hold.md), which had caused it.
+**Found by** the tester model of the second fix of [bug 54](bug-54-revocations-that-do-not-hold.md), which had caused it.
 
 **Symptom.** A hub returned to a volume snapshot. A depot reported the revocation of a later key, and then one that had been offline returned that key. The hub accepted its tokens.
 

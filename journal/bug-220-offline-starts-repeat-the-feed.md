@@ -1,6 +1,6 @@
 # Bug 220: from the 64th offline start, every start repeated the feed
 
-**Found by** the tester of the second fix of [bug 33](bug-33-rollback-with-full-epoch-log.md), which had caused it.
+**Found by** the tester model of the second fix of [bug 33](bug-33-rollback-with-full-epoch-log.md), which had caused it.
 
 **Symptom.** A reader of a tablet's `_changes` got the whole feed after each start, until the next write.
 

@@ -1,6 +1,6 @@
 # Bug 221: a depot cannot return the key of its own token
 
-**Found by** the tester of the second fix of [bug 107](bug-107-restore-loses-key-of-renewal.md).
+**Found by** the tester model of the second fix of [bug 107](bug-107-restore-loses-key-of-renewal.md).
 
 **Symptom.** After a backup and two rotations, every depot got a new token. The restored hub answered 401 to them, so they answered 503 and returned neither the key nor the lost edits.
 
@@ -10,7 +10,7 @@
 with an earlier token, which the restore has made valid again. That report returns the keys, and also the revocation of that token, which is moved to its last page.
 The hub's rules are unchanged, and the earlier token is used for nothing else.
 
-**Second fix.** The tester of the fix found that the hub answers 503, not 401, while it waits for its depots. The report thus followed that wait, and revoked tokens worked for up to 2 s. That 503 now starts it too.
+**Second fix.** The tester model of the fix found that the hub answers 503, not 401, while it waits for its depots. The report thus followed that wait, and revoked tokens worked for up to 2 s. That 503 now starts it too.
 
 **Rejected.** If a token could bring its own chain of keys, the thief of a key that was revoked after the backup could bring that key back and sign an admin's token.
 

@@ -1,6 +1,6 @@
 # Bug 222: behind a hub of 0.3.0, a depot misjudges pending revisions
 
-**Found by** the tester of the fix of [bug 207](bug-207-early-revocation-discards-pending-revisions.md).
+**Found by** the tester model of the fix of [bug 207](bug-207-early-revocation-discards-pending-revisions.md).
 
 **Symptom.** A replacement with the same grants discards a stock client's pending revision. A revocation, a new credential and a change of its grants let the revoked token's pending revision be applied.
 

@@ -1,6 +1,6 @@
 # Bug 227: CouchDB's replicator skipped a document that a lagging server lacked
 
-**Found by** the tester of the fix of bug 77, which caused it. No release has it.
+**Found by** the tester model of the fix of bug 77, which caused it. No release has it.
 
 **Symptom.** CouchDB pulled through a load balancer. One hub's feed listed an order, and the fetch reached a hub that did not have it yet.
 `_replicate` returned 200 and checkpointed past the order, and later calls did not copy it.

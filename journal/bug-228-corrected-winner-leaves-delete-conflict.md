@@ -1,6 +1,6 @@
 # Bug 228: a corrected resolution left a false delete conflict
 
-**Found by** the tester of the fix of bug 192. Its first version had hidden this bug of 0.3.0, and the narrower second one brought it back.
+**Found by** the tester model of the fix of bug 192. Its first version had hidden this bug of 0.3.0, and the narrower second one brought it back.
 
 **Symptom.** A moved order had the former crew's stale leaf as its winner. The new crew's stock device extended that leaf and deleted the other.
 The new winner was refused once and then corrected. The order was listed with a delete conflict.

@@ -1,6 +1,6 @@
 # Bug 231: a pending handover blocked a forwarded edit
 
-**Found by** the tester of the fix of bug 14, which caused it.
+**Found by** the tester model of the fix of bug 14, which caused it.
 
 **Symptom.** A roaming stock device pushed an edit and a handover to a depot. The hub refused both, and the depot's sync failed.
 
@@ -10,7 +10,7 @@
 
 **Test.** `TestPendingHandoverBlocksNoForwardedEdit`. **Cost.** None.
 
-The next tester sent the handover in a later request. Once the upstream has removed the document, that is pending too: `TestLaterHandoverFailsNoUploadOfAHiddenDocument`.
+The next tester model sent the handover in a later request. Once the upstream has removed the document, that is pending too: `TestLaterHandoverFailsNoUploadOfAHiddenDocument`.
 It is applied if the upstream answers that the depot may forward it. A hub of 0.3.0 gives no such answer.
 
 **Left.** Before the removal, the depot accepts the handover, and the hub refuses the document until the device itself syncs with a hub. The depot cannot tell then whether the hub

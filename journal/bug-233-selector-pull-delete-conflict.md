@@ -1,6 +1,6 @@
 # Bug 233: a pull by `selector` opened a false delete conflict
 
-**Found by** the developer of the clients, in a search for the mistake of bug 228.
+**Found by** the developer model of the clients, in a search for the mistake of bug 228.
 
 **Symptom.** A moved order had a leaf of its former crew. On CouchDB, a resolution extended that leaf and deleted the other. A pull whose `selector` passed only the tombstone
 opened a delete conflict, which stayed after the winner had arrived.

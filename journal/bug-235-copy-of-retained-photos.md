@@ -1,6 +1,6 @@
 # Bug 235: the copy of retained photos ended too early, or never
 
-**Found by** the tester of the photo fixes (the first row), and by reading the fix of [bug 10](bug-10-retained-photos-lost.md).
+**Found by** the tester model of the photo fixes (the first row), and by reading the fix of [bug 10](bug-10-retained-photos-lost.md).
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|

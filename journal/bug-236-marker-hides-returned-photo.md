@@ -1,6 +1,6 @@
 # Bug 236: one server's missing marker hid a photo that another had
 
-**Found by** the tester of the photo fixes: with partitioned hubs, behind a depot that was cut off, and through an on-demand depot on a manual link.
+**Found by** the tester model of the photo fixes: with partitioned hubs, behind a depot that was cut off, and through an on-demand depot on a manual link.
 
 **Cause.** The background request for missing content stopped at the first upstream with a marker. A depot answered from its marker and left the request to its own background task, which a manual link does not run.
 

@@ -1,6 +1,6 @@
 # Bug 241: a pull from CouchDB deleted a live order
 
-**Found by** the tester of the APIs. A device pushed a resolved conflict to CouchDB between a pull's `_changes` and its `_bulk_get`. The order read as deleted, and had a false delete conflict after the next pull.
+**Found by** the tester model of the APIs. A device pushed a resolved conflict to CouchDB between a pull's `_changes` and its `_bulk_get`. The order read as deleted, and had a false delete conflict after the next pull.
 
 **Cause.** `latest=true` returned the tombstone of the listed leaf, but not the new branch. Only a pull with a selector checked the source's winner.
 

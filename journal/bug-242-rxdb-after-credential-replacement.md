@@ -1,6 +1,6 @@
 # Bug 242: RxDB's push stalled after a credential was replaced
 
-**Found by** the tester of the APIs. A device with an offline edit moved to another crew. RxDB repeated the `forbidden` batch without end, so later documents did not arrive either.
+**Found by** the tester model of the APIs. A device with an offline edit moved to another crew. RxDB repeated the `forbidden` batch without end, so later documents did not arrive either.
 
 **Cause.** RxDB sends an edit of a document that it cannot read as a creation. That became a branch only if the present grants met the document's history.
 

@@ -1,6 +1,6 @@
 # Bug 243: the retry of a refused revision ignored the filter
 
-**Found by** the tester of the APIs. A revision was refused once, and its order then left the filter. The next push to CouchDB with `channels`, or pull with a `selector`, copied it anyway.
+**Found by** the tester model of the APIs. A revision was refused once, and its order then left the filter. The next push to CouchDB with `channels`, or pull with a `selector`, copied it anyway.
 
 **Cause.** Only the feed applied those filters, and a retry copies the current leaves without it. So does a page whose document changes meanwhile.
 

@@ -1,6 +1,6 @@
 # Bug 244: depots kept an admin that a hub on a copy had lost
 
-**Found by** the tester of the operator's tools. It is [bug 102](bug-102-depots-keep-lost-users.md) for a directory copy, a volume snapshot and an empty disk.
+**Found by** the tester model of the operator's tools. It is [bug 102](bug-102-depots-keep-lost-users.md) for a directory copy, a volume snapshot and an empty disk.
 
 **Symptom.** The hub did not list the user and refused to remove it, and the depot still accepted it as an admin.
 

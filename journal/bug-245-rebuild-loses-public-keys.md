@@ -1,6 +1,6 @@
 # Bug 245: after a rebuild, the only hub rejected every token
 
-**Found by** the tester of the operator's tools.
+**Found by** the tester model of the operator's tools.
 
 **Symptom.** After a rotation and the loss of the table block with the keys, the hub answered 401 to all, and its depots 503.
 

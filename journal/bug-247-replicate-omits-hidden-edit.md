@@ -1,6 +1,6 @@
 # Bug 247: `_replicate` copies no hidden edit that a restored hub refuses
 
-**Found by** the tester of the operator's tools.
+**Found by** the tester model of the operator's tools.
 
 **Symptom.** An order was assigned, edited and reassigned after the backup, which lacks the key of its attestation. The hub refuses the edit, and the manual's remedy copies nothing.
 

@@ -1,6 +1,6 @@
 # Bug 248: concurrent replacements of a credential lost former grants
 
-**Found by** the tester of the clients' histories.
+**Found by** the tester model of the clients' histories.
 
 **Symptom.** Two partitioned hubs each replaced a tablet's credential. Its offline edit under the first replacement was refused for good.
 

@@ -1,6 +1,6 @@
 # Bug 249: a pull from CouchDB missed a deletion
 
-**Found by** the tester of the APIs. Between two pulls, CouchDB edited an order past its `_revs_limit` and deleted it. The order stayed live, and no conflict was listed.
+**Found by** the tester model of the APIs. Between two pulls, CouchDB edited an order past its `_revs_limit` and deleted it. The order stayed live, and no conflict was listed.
 
 **Cause.** A tombstone whose path meets no local leaf looks like that of a resolved conflict.
 

@@ -1,6 +1,6 @@
 # Bug 250: backups omitted photos whose objects had returned
 
-**Found by** the tester of the operator's tools. The fix of bug 49 caused it.
+**Found by** the tester model of the operator's tools. The fix of bug 49 caused it.
 
 **Symptom.** The bucket lacked its objects during one backup. After their return and `acknowledge-damage`, every backup succeeded without the photos that the hub served.
 

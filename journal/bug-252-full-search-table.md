@@ -1,6 +1,6 @@
 # Bug 252: thousands of undownloaded photos stalled a roaming tablet
 
-**Found by** the tester of histories. An on-demand tablet with 5,000 photos reached only another site's depot, and its text edit took 340 s.
+**Found by** the tester model of histories. An on-demand tablet with 5,000 photos reached only another site's depot, and its text edit took 340 s.
 
 **Cause.** A server runs 4,096 searches, and kept each for five minutes in case its requester had not seen the verdict.
 
@@ -8,6 +8,6 @@
 
 **Test.** `TestMergedSearchMakesRoomInAFullTable`.
 
-**Attempt.** Removing a search at its merge passed the tester's case too, but each later edit of that order would have waited for a new one.
+**Attempt.** Removing a search at its merge passed the tester model's case too, but each later edit of that order would have waited for a new one.
 
 **Cost.** None.

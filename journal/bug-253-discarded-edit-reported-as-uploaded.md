@@ -1,6 +1,6 @@
 # Bug 253: an edit that its depot had discarded was reported as uploaded
 
-**Found by** the tester of recorded histories. The author showed `uploaded` and no pending edit, although it held the only copy.
+**Found by** the tester model of recorded histories. The author showed `uploaded` and no pending edit, although it held the only copy.
 
 **Cause.** The discard ended the depot's relayed refusal, and the depot's earlier acknowledgement remained.
 

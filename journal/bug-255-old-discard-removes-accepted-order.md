@@ -1,6 +1,6 @@
 # Bug 255: a forwarding depot's discard removed an order that the hubs had accepted
 
-**Found by** the tester of recorded histories. A roaming tablet lost its copy at another site's depot, and answered 404 for it.
+**Found by** the tester model of recorded histories. A roaming tablet lost its copy at another site's depot, and answered 404 for it.
 
 **Cause.** That depot may not read the order, so it never learns that the author has uploaded the edit elsewhere, and reports the discard for good.
 

@@ -1,6 +1,6 @@
 # Bug 256: a pruned ancestor proved no holder
 
-**Found by** the tester of the HTTP API and stock clients.
+**Found by** the tester model of the HTTP API and stock clients.
 
 **Symptom.** After a migration and more than `revs_limit` edits, a former crew's offline edit was refused for good. An unedited device revived a deleted order on its depot, whose syncs then failed.
 Since the fix of bug 14, a roaming device's deletion of a pruned revision failed its depot's syncs too.

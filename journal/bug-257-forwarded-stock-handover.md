@@ -1,6 +1,6 @@
 # Bug 257: a stock handover through a former depot routed nothing
 
-**Found by** the tester of the HTTP API and stock clients. The fix of bug 14 had exposed it.
+**Found by** the tester model of the HTTP API and stock clients. The fix of bug 14 had exposed it.
 
 **Symptom.** A PouchDB device handed an order back to its former crew at that crew's depot. The hub had one leaf with the former crew's channel, and the other crew kept the order.
 

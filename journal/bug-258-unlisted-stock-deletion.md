@@ -1,6 +1,6 @@
 # Bug 258: a stock device's deletion was overridden without a listed conflict
 
-**Found by** the tester of the HTTP API and stock clients.
+**Found by** the tester model of the HTTP API and stock clients.
 
 **Symptom.** The tombstone was stored, and `_conflicts` stayed empty, if its parent was pruned, if there were two live leaves, or if the depot had hidden the order.
 

@@ -1,6 +1,6 @@
 # Bug 259: the routing of a stock push depended on its split into requests
 
-**Found by** the tester of the HTTP API and stock clients.
+**Found by** the tester model of the HTTP API and stock clients.
 
 **Symptom.** CouchDB's replicator sent a resolution's tombstone first. It had kept its body, with the channel of the rejected branch. That crew got the order, with a false delete conflict.
 

@@ -1,6 +1,6 @@
 # Bug 260: a resolution that PouchDB carried to a depot became a delete conflict
 
-**Found by** the tester of the HTTP API and stock clients.
+**Found by** the tester model of the HTTP API and stock clients.
 
 **Symptom.** A hub's `_resolve` kept the former crew's leaf. An unedited PouchDB device took that to a depot whose link was down. The hub then listed a delete conflict.
 
@@ -9,7 +9,7 @@
 **Fix.** The merge closes it if the other side has the same revisions and a later move, and each node that repeated the tombstone had repeated the winner before (`detectRepeatedResolution`).
 A real deletion with the same tombstone, as in bug 196, fails that condition.
 
-The tester of that fix deleted the order on a depot that had received only the winner, and the merge closed the conflict of that real deletion.
+The tester model of that fix deleted the order on a depot that had received only the winner, and the merge closed the conflict of that real deletion.
 A node now marks the dot of a cancellation that a stock peer has brought, and the merge requires that mark. Nodes of earlier releases set none, so their delete conflicts stay.
 
 **Tests.** `TestResolutionThatAStockPeerRepeatsIsNoDeleteConflict`, `TestDeletionAfterARepeatedWinnerStaysADeleteConflict`.

@@ -1,6 +1,6 @@
 # Bug 261: a hub refused a depot that forwarded for the holder of an unseen revision
 
-**Found by** the tester of the HTTP API and stock clients.
+**Found by** the tester model of the HTTP API and stock clients.
 
 **Symptom.** A depot's syncs failed for good. Either a roaming PouchDB device had pushed a migrated order to it, or a PouchDB handover had reached the hub before the depot's creation of the order.
 

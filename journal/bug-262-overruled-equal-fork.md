@@ -1,6 +1,6 @@
 # Bug 262: a second hub added the crew of an overruled fork
 
-**Found by** the tester of the fix of bug 232.
+**Found by** the tester model of the fix of bug 232.
 
 **Symptom.** Two crews edited the parent of a migrated tombstone on one hub, which kept the first. After a partition, the other hub routed the order to both.
 

@@ -1,6 +1,6 @@
 # Bug 263: the Go feed restarted without a decrease of `Sequence`
 
-**Found by** the tester of the APIs. After a restore, every remaining document changed before the app read the feed. Its view kept a lost document.
+**Found by** the tester model of the APIs. After a restore, every remaining document changed before the app read the feed. Its view kept a lost document.
 
 **Cause.** A decrease is the only sign of a restart, and the first entry was already past the app's sequence.
 

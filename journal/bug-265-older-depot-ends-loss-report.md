@@ -1,6 +1,6 @@
 # Bug 265: a depot that was upgraded after its hub kept a lost admin
 
-**Found by** the tester of the operator's tools.
+**Found by** the tester model of the operator's tools.
 
 **Symptom.** With every node upgraded, a user that a restore had lost got 401 on the hub and 200 on the depot.
 

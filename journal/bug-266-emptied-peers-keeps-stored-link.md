@@ -1,6 +1,6 @@
 # Bug 266: deleting the only peer from `peers` had no effect
 
-**Found by** the tester of the operator's tools.
+**Found by** the tester model of the operator's tools.
 
 **Symptom.** A restored hub kept waiting for its lost peer, so depots kept a lost admin.
 

@@ -1,6 +1,6 @@
 # Bug 267: a depot took credentials from a hub whose token's key was revoked
 
-**Found by** a developer, by reading. It was reproduced in a test, not on processes.
+**Found by** a developer model, by reading. It was reproduced in a test, not on processes.
 
 **Cause.** A restored hub revokes a key that it lacks by a signed revocation alone. The check of the token that a server states read only the key's record.
 

@@ -1,6 +1,6 @@
 # Bug 269: a migration in two steps gave a crew's edit to the former crew
 
-**Found by** the tester of the HTTP API and stock clients.
+**Found by** the tester model of the HTTP API and stock clients.
 
 **Symptom.** Between the two copies, CouchDB reassigned an order and deleted it. The new crew's offline edit went to the former crew alone, and its unedited copy missed the deletion.
 

@@ -1,6 +1,6 @@
 # Bug 27: tablets got no paths, and showed false conflicts
 
-**Found by** the review of pushed pages, and reproduced by the tester of the known limits. A depot and a hub made the identical edit, and the hub extended it.
+**Found by** the review of pushed pages, and reproduced by the tester model of the known limits. A depot and a hub made the identical edit, and the hub extended it.
 A tablet that caught up at the hub and then synced with the depot showed both revisions as a conflict, with nothing pruned.
 
 **Cause.** From 32 documents on, and for every wide document, a tablet got no ancestors. The two copies of the revision have unrelated dots, so only a path links them.

@@ -1,6 +1,6 @@
 # Bug 270: a stock device could not correct its handover
 
-**Found by** the tester of the HTTP API and stock clients.
+**Found by** the tester model of the HTTP API and stock clients.
 
 **Symptom.** A PouchDB device handed an order to the wrong crew, synced, and corrected that. The only leaf named the right crew, and the wrong one kept the order.
 

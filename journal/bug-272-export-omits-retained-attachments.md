@@ -1,6 +1,6 @@
 # Bug 272: a move by `export --history` lost the photo of an offline edit
 
-**Found by** the tester of the operator's tools. An on-demand tablet edited an order offline, the hub removed its photo, and the database was exported and imported. The edit arrived without the photo.
+**Found by** the tester model of the operator's tools. An on-demand tablet edited an order offline, the hub removed its photo, and the database was exported and imported. The edit arrived without the photo.
 
 **Cause.** The export had only the attachments of leaves, and not those that the hub retained.
 

@@ -1,6 +1,6 @@
 # Bug 275: repeating a lost replacement dropped the former grants
 
-**Found by** the tester of the clients' histories. The tablet's offline edits were refused for good.
+**Found by** the tester model of the clients' histories. The tablet's offline edits were refused for good.
 
 **Cause.** The signed revocations that a depot returns did not tell a replacement from a revocation and a new credential.
 

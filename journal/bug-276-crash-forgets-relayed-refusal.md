@@ -1,6 +1,6 @@
 # Bug 276: a crash right after a sync forgot a relayed refusal
 
-**Found by** a developer, by reading.
+**Found by** a developer model, by reading.
 
 **Cause.** The status is stored a second after it changes, so the document counted as uploaded again until the next sync.
 

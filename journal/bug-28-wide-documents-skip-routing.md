@@ -1,6 +1,6 @@
 # Bug 28: the routing rules skipped wide documents
 
-**Found by** the testers of access control, of client histories and of mixed fleets.
+**Found by** the tester models of access control, of client histories and of mixed fleets.
 
 **How it showed.** After 16 resolved conflicts or 128 writer ids, an offline deletion vanished without a delete conflict, a cancelled order
 returned to its former crew, a tablet's correction of its own move was overruled, and a tablet kept an edit that its depot had discarded.

@@ -1,6 +1,6 @@
 # Bug 284: a reader takes an order in a delete conflict through a depot
 
-**Found by** the tester of the fix of bug 269, which caused it. The fix of bug 261 widened it to any depot. **Partly fixed.**
+**Found by** the tester model of the fix of bug 269, which caused it. The fix of bug 261 widened it to any depot. **Partly fixed.**
 
 **Symptom.** A credential that only read the order posted a branch on the tombstone's parent to a depot. Its crew got the order, and the former one lost it.
 
@@ -15,7 +15,7 @@ A depot's history query names its client's grants, and the upstream judges that 
 
 A hub also adopted the channels that a foreign depot had marked as unconfirmed, and so published an edit in a channel that its author may not write. It now keeps the mark.
 
-**Undone.** The first fix stored every channel of a depot's transfer as unconfirmed. Its tester showed three regressions in plain use: a partitioned depot's reassignment to such a channel
+**Undone.** The first fix stored every channel of a depot's transfer as unconfirmed. Its tester model showed three regressions in plain use: a partitioned depot's reassignment to such a channel
 was reverted, a crew could not return an order to it, and bug 269 was back behind the crew's own depot.
 
 **Tests.** `TestReaderTakesNoOrderInADeleteConflictThroughADepot`, `TestReaderOfAnUnseenRevisionMovesNoOrder`, `TestReaderTakesNoOrderFromItsLastHolder`, `TestHolderEditsAgainAfterItsDepotHasRelayedAnEdit`,

@@ -15,9 +15,9 @@ So do the arrival of the offline edit and a read of its photo. Without that, the
 
 **Cost.** One failed backup for each discovery. With a bucket, one `stat` per listed retention.
 
-**Same mistake.** The tester of the export fixes found that `export --history` omitted a lost retained file without a message, and that a truncated one was not copied from the peer.
+**Same mistake.** The tester model of the export fixes found that `export --history` omitted a lost retained file without a message, and that a truncated one was not copied from the peer.
 The list now marks it, the export names it, and the copy treats it as absent: `TestTruncatedRetainedFileIsListedAsLostAndRequestedAgain`.
 
-**Regression.** The tester of this fix found that those requests made a page exceed its timeout, so a replaced hub never recovered. A page now ends after 10 s: `TestPageOfLostRetainedObjectsTakesBoundedTime`.
+**Regression.** The tester model of this fix found that those requests made a page exceed its timeout, so a replaced hub never recovered. A page now ends after 10 s: `TestPageOfLostRetainedObjectsTakesBoundedTime`.
 
 **No alarm.** A retained file that is gone from the data directory is only logged. A retention without a file also follows the removal of an attachment whose loss was acknowledged.

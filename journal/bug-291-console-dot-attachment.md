@@ -1,6 +1,6 @@
 # Bug 291: an attachment named `.` or `..` blocked its document in the console
 
-**Found by** the tester of the embedded API and the clients.
+**Found by** the tester model of the embedded API and the clients.
 
 **Symptom.** The page showed only an error, so the conflict could not be resolved there.
 

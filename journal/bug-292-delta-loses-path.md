@@ -1,6 +1,6 @@
 # Bug 292: a branch lost its older ids if the receiver had pruned the fork
 
-**Found by** the tester of recorded histories.
+**Found by** the tester model of recorded histories.
 
 **Symptom.** With `revs_limit` 100, a tablet's five edits from generation 60 met a hub at 900. The hub kept 6 of the branch's 65 ids.
 

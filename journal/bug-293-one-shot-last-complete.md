@@ -1,6 +1,6 @@
 # Bug 293: a one-shot sync set `last_complete` to its end
 
-**Found by** the tester of recorded histories.
+**Found by** the tester model of recorded histories.
 
 **Symptom.** After a photo upload of 20 s, `last_complete` was 17 s later than a write of the hub that the tablet lacked.
 

@@ -1,6 +1,6 @@
 # Bug 294: a repeated creation added a false conflict to a reassigned order
 
-**Found by** the tester of the embedded API and the clients.
+**Found by** the tester model of the embedded API and the clients.
 
 **Symptom.** A program that posts its list to `_bulk_docs` again got `ok` for an order that had left its channel, and generation 1 returned as a conflict. 0.3.0 answered `conflict`.
 

@@ -1,6 +1,6 @@
 # Bug 295: the example app undid a reassignment and a deletion
 
-**Found by** the tester of the embedded API and the clients.
+**Found by** the tester model of the embedded API and the clients.
 
 **Symptom.** The new crew's `inspector sync` returned an order to its former crew. It also closed a delete conflict that nobody had seen.
 

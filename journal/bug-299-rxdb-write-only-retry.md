@@ -1,6 +1,6 @@
 # Bug 299: a lost reply stalls RxDB's push of a document in a write-only channel
 
-**Found by** the tester of the embedded API and the clients.
+**Found by** the tester model of the embedded API and the clients.
 
 **Symptom.** The repeated request gets a `forbidden` row. RxDB retries that batch without end, and uploads no later document.
 

@@ -1,6 +1,6 @@
 # Bug 3: commands opened a directory in the wrong role
 
-**Found.** The tester of the operator's tools, and the testers of photos and of leads. `repair` deleted a depot's retained photos. `sync --data` ended
+**Found.** The tester model of the operator's tools, and the tester models of photos and of leads. `repair` deleted a depot's retained photos. `sync --data` ended
 the recovery of its revocations, and lost revision ids and fingerprints.
 
 **Cause.** The role was only in the configuration. `sync` assumed a tablet, and `repair` a hub, whose larger disk reserve ended every retention.

@@ -1,6 +1,6 @@
 # Bug 30: a stock peer's resolution became a delete conflict
 
-**Found by** the tester of clients and connectors, and for the push by the tester of the remaining leads.
+**Found by** the tester model of clients and connectors, and for the push by the tester model of the remaining leads.
 
 **How it showed.** A conflict that PouchDB or CouchDB had resolved was listed with `delete_conflict`, and the former crew read the new body.
 

@@ -1,6 +1,6 @@
 # Bug 300: a second hub stopped a first one that was older than its token
 
-**Found by** the tester of the operator's tools.
+**Found by** the tester model of the operator's tools.
 
 **Symptom.** After `fleet add` of a hub and the restart that it asks for, the first hub answered 503 to every client, because its new peer rejected its expired token.
 
@@ -13,7 +13,7 @@ The renewal keeps the time of enrolment, so a revocation still covers it. Renewi
 
 **Cost.** The first connection can precede the renewal, and the hub then answers 503 until its next one. Expiry no longer keeps a forgotten hub out; revoke it and its keys.
 
-**Second fix.** The tester of the fix got the same outage with a token whose key had been revoked, which a hub must not renew. The listing of credentials now marks
+**Second fix.** The tester model of the fix got the same outage with a token whose key had been revoked, which a hub must not renew. The listing of credentials now marks
 that one with `key_revoked`, and `fleet add` refuses until it is replaced (`TestFleetAddRefusesAPeerForAHubWhoseKeyWasRevoked`).
 
 **Left.** If every hub is restored after all their tokens have expired, each renews with a key that its restore has generated, and that no peer knows. Accepting the expired

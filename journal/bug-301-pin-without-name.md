@@ -1,6 +1,6 @@
 # Bug 301: `attachments pin` without a name pinned nothing
 
-**Found by** the tester of the operator's tools.
+**Found by** the tester model of the operator's tools.
 
 **Symptom.** The command succeeded, and no photo was downloaded.
 

@@ -1,6 +1,6 @@
 # Bug 302: `_devices` counted a silent device as in contact and caught up
 
-**Found by** the tester of recorded histories.
+**Found by** the tester model of recorded histories.
 
 **Symptom.** `last_contact` and `last_caught_up` stayed 48 s after a partition. After a manual sync, `last_caught_up` was its end.
 

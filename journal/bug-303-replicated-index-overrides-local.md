@@ -1,6 +1,6 @@
 # Bug 303: a replicated index overrode a local one of the same name
 
-**Found by** the tester of the embedded API and the clients.
+**Found by** the tester model of the embedded API and the clients.
 
 **Symptom.** After the upgrade, replacing a depot's partial index added a second one. A query that named it used the old filter and omitted rows. In Go, a hub's index could replace the app's.
 

@@ -1,6 +1,6 @@
 # Bug 304: a disk error in an attachment's write was not `ErrUnavailable`
 
-**Found by** the tester of the embedded API and the clients.
+**Found by** the tester model of the embedded API and the clients.
 
 **Symptom.** `Save` returned an error of no documented kind.
 

@@ -1,6 +1,6 @@
 # Bug 308: behind an emptied depot, a reader kept a reassigned order
 
-**Found by** the tester of histories.
+**Found by** the tester model of histories.
 
 **Symptom.** An order left a channel that an offline tablet may only read, and its only depot got an empty disk. The tablet showed the order for good, and each sync failed.
 

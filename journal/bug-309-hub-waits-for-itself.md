@@ -1,6 +1,6 @@
 # Bug 309: a hub that listed itself as a peer never recovered
 
-**Found by** the tester of the operator's tools.
+**Found by** the tester model of the operator's tools.
 
 **Symptom.** Two hubs with one `peers` list answered 503 for good after both were restored.
 

@@ -1,6 +1,6 @@
 # Bug 31: `doc_ids` and `selector` made false conflicts between Coppice nodes
 
-**Found by** the tester of sync. A repeated `_replicate` with either filter kept an unedited copy as a conflict once the source had pruned it, and revived a deleted document.
+**Found by** the tester model of sync. A repeated `_replicate` with either filter kept an unedited copy as a conflict once the source had pruned it, and revived a deleted document.
 
 **Cause.** The native protocol filtered by channel only, so these requests silently used CouchDB's, which carries no version vector.
 

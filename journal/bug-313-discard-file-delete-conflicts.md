@@ -1,6 +1,6 @@
 # Bug 313: the import of a discard file got delete conflicts wrong
 
-**Found by** the tester of the operator's tools, who compared 131 histories with an ordinary sync. A refused deletion after over `revs_limit` edits lost to a hub's edit without a listed conflict,
+**Found by** the tester model of the operator's tools, who compared 131 histories with an ordinary sync. A refused deletion after over `revs_limit` edits lost to a hub's edit without a listed conflict,
 and a refused resolution left its delete conflict open.
 
 **Cause.** The file had no delete conflict counter, so the import guessed as for a stock peer.

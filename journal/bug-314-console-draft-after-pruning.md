@@ -1,6 +1,6 @@
 # Bug 314: after pruning, the console's unedited draft overwrote newer edits
 
-**Found by** the tester of the embedded API and the clients, as a lead.
+**Found by** the tester model of the embedded API and the clients, as a lead.
 
 **Symptom.** The chosen leaf had over `revs_limit` edits while its draft was open. After Accept changes, Resolve wrote the old body on the winner.
 

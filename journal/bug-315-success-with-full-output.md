@@ -1,6 +1,6 @@
 # Bug 315: commands exited with 0 when standard output was full
 
-**Found by** a tester, as a lead. `coppice get` and `coppice conflicts` with `> /dev/full` printed no error and exited with 0, so a script took an empty file for the result.
+**Found by** a tester model, as a lead. `coppice get` and `coppice conflicts` with `> /dev/full` printed no error and exited with 0, so a script took an empty file for the result.
 `tree`, `status`, `version` and `--help` did the same, and `--version` exited with 2.
 
 **Cause.** Text output ignored the results of `fmt.Fprint` and of the table writer. `--json`, `export` and `credential issue` checked theirs.

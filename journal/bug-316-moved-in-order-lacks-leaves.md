@@ -1,6 +1,6 @@
 # Bug 316: a sync that moved an order into the tablet's channels lacked the hub's other leaves
 
-**Found by** the tester of the APIs, in 7 random runs. A tablet on a manual link moved an order into its subscription while the hub edited it. The sync succeeded, and the conflict arrived only with the next one.
+**Found by** the tester model of the APIs, in 7 random runs. A tablet on a manual link moved an order into its subscription while the hub edited it. The sync succeeded, and the conflict arrived only with the next one.
 
 **Cause.** The pull did not offer the order, which was outside the subscription on the hub, and had ended when the hub merged the move. The fix of bug 238 covered only moves out of the subscription.
 

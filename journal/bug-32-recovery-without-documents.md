@@ -1,6 +1,6 @@
 # Bug 32: a recovery ended without some documents or channels
 
-**Found.** The tester of the limits, with a paused and with a damaged photo, and the tester of the operator's tools, with an upstream that lacks a
+**Found.** The tester model of the limits, with a paused and with a damaged photo, and the tester model of the operator's tools, with an upstream that lacks a
 channel. The node denied its own write, or accepted one on a superseded revision.
 
 **Cause.** Deferred documents did not hold back the completion. An upstream with some of the channels counted as complete if no better one had
@@ -23,7 +23,7 @@ and that tablet refuses their absence until a server has delivered them (`TestEm
 
 **Left.** Its listings lack them (`TestEmptyTabletRefusesListingsBehindAnIncompleteServer`): the server does not know their channels, so refusing would break each new tablet for one lost photo.
 
-**Third fix.** The tester of the hashes found that they come only in the `Hello`, so a connected tablet answered 503 for other crews' ids until its next session.
+**Third fix.** The tester model of the hashes found that they come only in the `Hello`, so a connected tablet answered 503 for other crews' ids until its next session.
 While it refuses any, such a tablet now pulls in a second session, after 10 s at first and every two minutes at last (`TestConnectedTabletLearnsThatItsServerHasRecovered`). Ending the sessions on
 the server was rejected, since that would interrupt every tablet for the few that started empty. A server that is a copy, or lacks over 1,024 documents, sends one hash that stands for
 every id (`TestEmptyTabletDeniesNoDocumentThatItsServerCannotList`), so the tablet then answers 503 for each absent id.

@@ -1,6 +1,6 @@
 # Bug 33: an old disk was not detected after 64 starts
 
-**Found.** The tester of the operator's tools. The hub served a revision from before its own replicated write.
+**Found.** The tester model of the operator's tools. The hub served a revision from before its own replicated write.
 
 **Cause.** An unknown epoch counted as truncated whenever the log was full, which it then is for good.
 

@@ -1,6 +1,6 @@
 # Bug 35: `fleet add` did not tell the hubs of a new hub or database
 
-**Found.** The tester of the operator's tools, and the tester of leads. The first hub served an empty disk as complete, and a tablet of a new database
+**Found.** The tester model of the operator's tools, and the tester model of leads. The first hub served an empty disk as complete, and a tablet of a new database
 could not sync.
 
 **Cause.** The command wrote only the directories of the new nodes.

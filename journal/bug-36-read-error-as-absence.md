@@ -1,6 +1,6 @@
 # Bug 36: a read error counted as "absent"
 
-**Found.** The tester of leads, with injected `EIO`. A pruned revision revived a deleted order, and a write with inline content got 412
+**Found.** The tester model of leads, with injected `EIO`. A pruned revision revived a deleted order, and a write with inline content got 412
 `missing_stub`.
 
 **Cause.** The lookups of a fingerprint page, of an attachment file and of the readiness markers discarded their errors.

@@ -1,6 +1,6 @@
 # Bug 37: an on-demand read answered 404 for a live document
 
-**Found by** the testers of attachments and of histories, by replacing the photo during its download.
+**Found by** the tester models of attachments and of histories, by replacing the photo during its download.
 
 **Cause.** After the download, the read checked the reference against the current state.
 

@@ -1,6 +1,6 @@
 # Bug 38: a link without channels kept reassigned orders
 
-**Found by** the testers of access control and of the app's API.
+**Found by** the tester models of access control and of the app's API.
 
 **How it showed.** A depot or tablet whose link named no channels, with a credential for one crew, served an order for ever after it had moved to another crew, and reported `caught_up`.
 

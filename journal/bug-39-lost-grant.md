@@ -1,6 +1,6 @@
 # Bug 39: one lost grant suspended all removals
 
-**Found by** the testers of mixed fleets and of sync.
+**Found by** the tester models of mixed fleets and of sync.
 
 **How it showed.** After a depot's credential lost a channel that its link still listed, no reassigned order left the depot or its tablets. The tablets of the lost channel stayed
 on the depot, received nothing, and were `caught_up`.

@@ -1,6 +1,6 @@
 # Bug 40: after an upgrade, nodes listed different conflicts
 
-**Found by** the tester of client histories.
+**Found by** the tester model of client histories.
 
 **How it showed.** A node that had stored a delete conflict under 0.2.0 omitted it from `_conflicts` after its upgrade, and kept routing conflicts by all leaves, until the document next changed.
 

@@ -1,6 +1,6 @@
 # Bug 41: a `PUT` whose body had a `_local` id lost its channels
 
-**Found by** the tester of the clients, who saved a `_local` draft under its final id. The document reached no crew.
+**Found by** the tester model of the clients, who saved a `_local` draft under its final id. The document reached no crew.
 
 **Cause.** The parser took the kind of document from the body's `_id` and skipped `channels`. The path's id replaced it only afterwards.
 

@@ -1,6 +1,6 @@
 # Bug 42: selectors gave wrong rows
 
-**Found by** the testers of the app interfaces, of the clients and of other systems' bug reports, beside CouchDB 3.3.1.
+**Found by** the tester models of the app interfaces, of the clients and of other systems' bug reports, beside CouchDB 3.3.1.
 
 | Symptom | Cause | Fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Bug 43: one query missed a document or never ended, and long sort keys were out of order
 
-**Found by** the testers of the limits and of other systems' bug reports.
+**Found by** the tester models of the limits and of other systems' bug reports.
 
 **Cause.** Each 2 MiB of a result took a new snapshot. A hash ordered keys that agreed in their first 2 KiB.
 

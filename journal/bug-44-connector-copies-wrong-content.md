@@ -1,6 +1,6 @@
 # Bug 44: `_replicate` with CouchDB copied nothing, or the wrong attachment
 
-**Found by** the tester of the clients, and the tester of the leads.
+**Found by** the tester model of the clients, and the tester model of the leads.
 
 | Symptom | Cause | Fix |
 |---|---|---|

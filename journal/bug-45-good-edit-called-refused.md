@@ -1,6 +1,6 @@
 # Bug 45: a good edit was reported as refused
 
-**Found by** the testers of sync and of the app interfaces.
+**Found by** the tester models of sync and of the app interfaces.
 
 **Symptom.** `refused` listed allowed edits after a broken connection, during a pause, and after their correction. It also listed those that waited for space on the server.
 
@@ -14,6 +14,6 @@
 
 The helper `push` of the security tests took the first acknowledgement for the refusal. It now answers the retry, and the expected reasons are unchanged.
 
-**In `refused_count`.** The tester of the fixes of sync found the bug again beyond each list. Edits that waited for a full hub counted as refused beside one real refusal, and so did
+**In `refused_count`.** The tester model of the fixes of sync found the bug again beyond each list. Edits that waited for a full hub counted as refused beside one real refusal, and so did
 corrected edits beyond the 8 KiB of a notice. An acknowledgement and a notice now count the pending documents apart, under one more capability. With an older server,
 unlisted documents count as refused only if no listed one is pending. Tests: `TestContinuousLinkRetriesUnlistedDeferrals`, `TestCorrectedEditsBehindACutOffDepotAreNotRefused`.

@@ -1,6 +1,6 @@
 # Bug 46: status claimed too much
 
-**Found by** the testers of mixed fleets and of the documented limits.
+**Found by** the tester models of mixed fleets and of the documented limits.
 
 **Symptom.** The author of a hidden edit reported `uploaded` while the hub refused it. A successful sync left moved orders visible. `last_complete` was 12 s later than writes that had not arrived.
 

@@ -1,6 +1,6 @@
 # Bug 47: status reported failures that were not there
 
-**Found by** the testers of sync and of the documented limits.
+**Found by** the tester models of sync and of the documented limits.
 
 **Symptom.** A server's restart made downloaded documents pending. A depot on a breaking link reported one crew's refusals to another. A push with CouchDB's protocol counted a stored revision as failed.
 

@@ -1,6 +1,6 @@
 # Bug 48: a proxy's 404 or an ignored `Range` counted as damage
 
-**Found by** the testers of photos and of the users' reports.
+**Found by** the tester models of photos and of the users' reports.
 
 **Symptom.** An outage raised the damage alarm and quarantined intact references.
 

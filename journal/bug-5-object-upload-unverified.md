@@ -1,6 +1,6 @@
 # Bug 5: any 200 from the bucket's address counted as stored
 
-**Found by** the tester of the users' reports.
+**Found by** the tester model of the users' reports.
 
 **Symptom.** While a proxy answered every request with a maintenance page, writes got 201 and `objects migrate` deleted the local files.
 

@@ -1,6 +1,6 @@
 # Bug 50: the console showed a refusal as success, "no conflicts", or wrong health
 
-**Found by** the tester of the console, in Chromium.
+**Found by** the tester model of the console, in Chromium.
 
 | Symptom | Cause | Fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Bug 51: a filtered `_replicate` inherited another's deferred documents
 
-**Found by** the tester of sync. After an unfiltered push was refused for one document, a push of another channel failed for that document for good.
+**Found by** the tester model of sync. After an unfiltered push was refused for one document, a push of another channel failed for that document for good.
 After a cancelled pull, a filtered one copied documents outside its channels.
 
 **Cause.** The checkpoint was keyed by the credential and the source's epoch. Its positions are per channel, but its deferred documents are not.

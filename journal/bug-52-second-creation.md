@@ -1,6 +1,6 @@
 # Bug 52: creating another crew's id through a depot gave access to its order
 
-**Found by** the tester of access control.
+**Found by** the tester model of access control.
 
 **How it showed.** A tablet created an id on a cut-off depot, while the hub had that id for another crew. Afterwards both crews held the order, for good.
 If the hub's order was deleted, the tablet's crew took it over, with the tombstone's body and the other crew's offline edits.
@@ -51,9 +51,9 @@ The first attempt treated every depot as a reader. In model seed 895, two hubs t
 A depot with an administrator's authority that has seen the hub's assignment therefore still counts as a hub.
 Cost: a stock peer's unrelated root in a new channel adds no channel if it enters through a depot of an earlier release.
 
-The tester of that fix showed that a tablet's `_replicate` push still united the creations. A tablet now counts as a depot does: the scenario with `push tablet hub hub`.
+The tester model of that fix showed that a tablet's `_replicate` push still united the creations. A tablet now counts as a depot does: the scenario with `push tablet hub hub`.
 
-**Left.** The same tester found a regression. A 0.3.0 depot gets a stock peer's branch from the shared root in a new channel, and edits it more than `revs_limit` times offline.
+**Left.** The same tester model found a regression. A 0.3.0 depot gets a stock peer's branch from the shared root in a new channel, and edits it more than `revs_limit` times offline.
 The hub takes it for a second creation and does not add the channel. Both leaves are kept. `testdata/open/old_depot_pruned_branch.txt` is expected to fail.
 Requiring an unpruned path in `hasUnitedCreations` fixed that with real processes, but the scenario of a 0.3.0 depot that unites two creations then leaked in its pruned variant.
 The paths do not distinguish the two cases, so the hub refuses the access.

@@ -1,6 +1,6 @@
 # Bug 53: a grant change on the other hub restored a replaced password
 
-**Found by** the tester of access control.
+**Found by** the tester model of access control.
 
 **Symptom.** After a partition, the old password and its cookies worked again on both hubs.
 

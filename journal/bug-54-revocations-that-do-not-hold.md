@@ -1,6 +1,6 @@
 # Bug 54: a restored hub accepted a revoked token, and a hub took an admin from a revoked peer
 
-**Found by** the tester of the documented limits, from the project's journal.
+**Found by** the tester model of the documented limits, from the project's journal.
 
 **Symptom.** After two key rotations, a revocation and a restore, the hub answered 200 to the revoked token. A hub whose token was replaced, or that was revoked and renamed, created an admin on its peer.
 

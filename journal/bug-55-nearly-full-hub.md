@@ -1,6 +1,6 @@
 # Bug 55: a nearly full hub turned read-only
 
-**Found.** The tester of the operator's tools, and the tester of leads. The hub could store no deletion or revocation, so a token kept working.
+**Found.** The tester model of the operator's tools, and the tester model of leads. The hub could store no deletion or revocation, so a token kept working.
 
 **Cause.** The zero-fill of the log took the last free space, and its failure ended the engine. After a restart, Pebble opens for writes only once it
 has flushed the log, for which there was no room.

@@ -1,6 +1,6 @@
 # Bug 56: a cookie bought a token, or registered an attestation key
 
-**Found by** the testers of access control and of mixed fleets.
+**Found by** the tester models of access control and of mixed fleets.
 
 **Symptom.** `POST /_renew` and `POST /_attestation_key` succeeded with only the cookie of a token's login.
 

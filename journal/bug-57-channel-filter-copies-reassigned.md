@@ -1,6 +1,6 @@
 # Bug 57: `_replicate` with `channels` copied documents that had left them
 
-**Found by** the tester of sync. An empty target that asked for crew-1 got a reassigned order with its crew-2 body.
+**Found by** the tester model of sync. An empty target that asked for crew-1 got a reassigned order with its crew-2 body.
 
 **Cause.** A channel's feed keeps an entry for each document that it ever had. Only a subscriber's session turned that into a removal; an ad hoc one sent the state.
 

@@ -1,6 +1,6 @@
 # Bug 58: the console's resolution returned an order to its former crew
 
-**Found by** the tester of the console, in Chromium.
+**Found by** the tester model of the console, in Chromium.
 
 **Symptom.** Keeping the former crew's offline edit, or Keep the edit after a deletion, moved the order back to that crew. The page never named the holder.
 

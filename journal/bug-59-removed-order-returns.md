@@ -1,6 +1,6 @@
 # Bug 59: a depot showed a removed order again
 
-**Found by** the testers of access control and of mixed fleets.
+**Found by** the tester models of access control and of mixed fleets.
 
 **How it showed.** A former crew's offline edit made a cut-off depot serve an order that it had removed. Creating the id of a hidden order showed each crew the other's body.
 

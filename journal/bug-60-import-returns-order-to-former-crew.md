@@ -1,6 +1,6 @@
 # Bug 60: `export --history` and `import` returned an order to its former crew
 
-**Found by** the tester of the operator's tools, who moved a database in which a reassigned order had a conflict.
+**Found by** the tester model of the operator's tools, who moved a database in which a reassigned order had a conflict.
 
 **Cause.** The export had neither the register nor the channel history, so each leaf counted as a stock peer's branch, and their channels were united.
 

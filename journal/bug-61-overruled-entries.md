@@ -1,6 +1,6 @@
 # Bug 61: overruled moves cancelled a later handover
 
-**Found by** the testers of access control and of client histories, and by simulation seed 91007837.
+**Found by** the tester models of access control and of client histories, and by simulation seed 91007837.
 
 **How it showed.** After a hub had overruled a stale depot or tablet, the current crew's handover was ignored, or the stale depot took the order back.
 
@@ -11,7 +11,7 @@
 assignments (`concurrent.go`); the merge restates the result, so 0.3.0 reads the same channels. The old inference remains only for restatements without a rank. Also:
 
 - A hub overrules a foreign depot after a tablet's handover too, unless the depot carries a later move of a hub. A hub's move records its number for that.
-- A move that equals an overruled one holds if it is on another branch. The next tester of client histories let the new crew delete that branch before the sync, so an unseen tombstone now stands for it while the overruled leaf is live.
+- A move that equals an overruled one holds if it is on another branch. The next tester model of client histories let the new crew delete that branch before the sync, so an unseen tombstone now stands for it while the overruled leaf is live.
 - A tablet's correction compares writer entries only, so the hub's own marks do not block it.
 
 **Tests.** The last twelve scenarios of `reassignments.txt`. The first two are the cases that two earlier patches broke, and passed before this change. The model's workload "a handover holds".

@@ -1,6 +1,6 @@
 # Bug 62: partitioned hubs gave an order or a tombstone to another crew
 
-**Found by** the tester of mixed fleets; the journal had admitted both.
+**Found by** the tester model of mixed fleets; the journal had admitted both.
 
 **How it showed.** Both hubs created one id, and a depot carried the first order to the second hub: the first crew lost it for good. And a tablet that had changed crews
 carried a tombstone to a hub that lacked the document, which gave it to the new crew with its body.

@@ -1,6 +1,6 @@
 # Bug 63: an upgrade from 0.2.0 returned orders to former crews
 
-**Found by** the tester of mixed fleets.
+**Found by** the tester model of mixed fleets.
 
 **How it showed.** An upgraded node assigned an order, and a 0.2.0 hub moved it on. In the next conflict or deletion, upgraded nodes gave it to the former crew. A tablet that was
 upgraded with an unsent handover lost it to a concurrent edit.

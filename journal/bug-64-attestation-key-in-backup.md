@@ -1,6 +1,6 @@
 # Bug 64: a backup held the private attestation key
 
-**Found.** The tester of leads, who found its bytes in the backups of a depot and a tablet.
+**Found.** The tester model of leads, who found its bytes in the backups of a depot and a tablet.
 
 **Cause.** The key is metadata of the link, and a backup copied all metadata.
 

@@ -1,6 +1,6 @@
 # Bug 65: a depot downloaded a departed order's later photo
 
-**Found by** the tester of mixed fleets, with the digest and the length.
+**Found by** the tester model of mixed fleets, with the digest and the length.
 
 **Cause.** A depot whose grant met the document's history got every blob that the document referred to.
 

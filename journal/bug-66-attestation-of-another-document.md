@@ -1,6 +1,6 @@
 # Bug 66: an attestation held in a recreated database
 
-**Found by** the tester of the documented limits, from the project's journal.
+**Found by** the tester model of the documented limits, from the project's journal.
 
 **Symptom.** After a database was deleted and created again, a tablet's old `order-1` was merged into another crew's new one, and won.
 

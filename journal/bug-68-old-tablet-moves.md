@@ -1,6 +1,6 @@
 # Bug 68: a 0.2.0 tablet's move was ignored or invented
 
-**Found by** the tester of mixed fleets.
+**Found by** the tester model of mixed fleets.
 
 **How it showed.** Behind upgraded servers, an old tablet's move was lost in a delete conflict, on a wide document, through a foreign depot, or if it only removed a channel. Its deletion beside
 a stale leaf with a new channel counted as a move.
@@ -26,7 +26,7 @@ a return that no write has recorded. The last two scenarios show both.
 **Left.** After a restore of the only hub, a 0.2.0 tablet or depot does not offer its removals back, so the tablet lacks the order until its next change.
 `TestRestoreReturnsADocumentToATabletWithoutRemovalOffers` is expected to fail.
 
-A tester of this fix showed that a return to a former channel was still ignored beside a concurrent deletion, and in a conflict of two current leaves. It now holds in both if a server made the assignment and none has restated it,
+A tester model of this fix showed that a return to a former channel was still ignored beside a concurrent deletion, and in a conflict of two current leaves. It now holds in both if a server made the assignment and none has restated it,
 because no former holder then has the assigning revision. Taking the winning tombstone for the assigned branch leaked the order when a stale branch had the longer one, so the deletion must be the only leaf.
 The return is still ignored there after a tablet's handover, whose author has that revision ([bug 67](bug-67-old-server-moves.md)), and beside a concurrent edit if an earlier release made the assignment.
 The scenario `old_tablet_return_after_handover` is expected to fail.

@@ -34,7 +34,7 @@ and `TestMetadataReadWaitsOnlyForTheCommitsBeforeItsWrite`. `fleet init` turns h
 
 ## Rejected, and wrong guesses
 
-- **Running the test alone** (d77458f6). A second reader called that an easing, and it is reverted. Its additional run without the race detector stays.
+- **Running the test alone** (d77458f6). A second model called that an easing, and it is reverted. Its additional run without the race detector stays.
 - **History as the cause.** It took 4% of a hub's processor time, and turning it off only made the timeout rarer. Sorting its records by document is kept.
 - **Retries of changing documents.** Of about 700 retries in one-shot sessions, 12 were a third attempt or later.
 - **Waiting for the continuous session instead of opening another.** That would end the duplicate transfer. But its completion time is an estimate, so it needs a barrier in the protocol. Not built.

@@ -1,6 +1,6 @@
 # Bug 69: many offline moves outranked the dispatcher, and the number saturated
 
-**Found by** the tester of mixed fleets; the journal had admitted both.
+**Found by** the tester model of mixed fleets; the journal had admitted both.
 
 **How it showed.** After 128 offline changes of `channels`, a tablet's copy beat a hub's reassignment. After 65,535 reassignments on servers, later ones united, so the former crew kept the order.
 

@@ -1,6 +1,6 @@
 # Bug 7: a hub told the last holder of a lost photo to drop it
 
-**Found by** the tester of the operator's tools: a reassigned order's file was damaged on the only hub, and the returning tablet deleted the only intact copy.
+**Found by** the tester model of the operator's tools: a reassigned order's file was damaged on the only hub, and the returning tablet deleted the only intact copy.
 
 **Cause.** A removal was confirmed without regard to damage. The hub asked only present readers with an equal state, and a read over HTTP had not even marked the document.
 

@@ -1,6 +1,6 @@
 # Bug 71: clients never left a server whose disk hung
 
-**Found by** the tester of sync, with every `fsync` of a depot blocked. After 70 s its tablet was still connected with its edit pending, and `/_up` was 200.
+**Found by** the tester model of sync, with every `fsync` of a depot blocked. After 70 s its tablet was still connected with its edit pending, and `/_up` was 200.
 
 **Cause.** Heartbeats wait for nothing, and no disk operation had a timeout.
 

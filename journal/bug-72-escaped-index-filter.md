@@ -1,6 +1,6 @@
 # Bug 72: one JSON escape in an index filter rebuilt every index without end
 
-**Found by** the tester of the app's API. A design document whose `partial_filter_selector` held `M\u00fcnchen`, as Python writes it, kept every node
+**Found by** the tester model of the app's API. A design document whose `partial_filter_selector` held `M\u00fcnchen`, as Python writes it, kept every node
 that received it rebuilding all indexes of the database.
 
 **Cause.** An index's id hashed the filter's raw text. Storing the definition rewrote the escape, so the stored definition had another id than its key,

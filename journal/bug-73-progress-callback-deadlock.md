@@ -1,6 +1,6 @@
 # Bug 73: a call from the progress callback deadlocked
 
-**Found by** the tester of the app's API. `SetLink`, `Enroll`, `RemoveLink` or `Close` in the callback of `Sync` never returned, nor did `Sync`.
+**Found by** the tester model of the app's API. `SetLink`, `Enroll`, `RemoveLink` or `Close` in the callback of `Sync` never returned, nor did `Sync`.
 
 **Cause.** The callback ran on a goroutine of the session, and those methods wait for the session. The fix of bug 74 would have added `SetOnline` to them.
 

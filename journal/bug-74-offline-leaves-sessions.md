@@ -1,6 +1,6 @@
 # Bug 74: `SetOnline(false)` returned while sessions ran, and kept connections
 
-**Found by** the audit of intermittent tests, the tester of the app's API, and the tester who tried other systems' bug reports. An edit made after
+**Found by** the audit of intermittent tests, the tester model of the app's API, and the tester model who tried other systems' bug reports. An edit made after
 `SetOnline(false)` could still be uploaded, which failed three tests of `internal/node` now and then. A pooled connection stayed open, and after a change of
 networks the next download used it and failed after 20 s.
 

@@ -1,6 +1,6 @@
 # Bug 75: a hub refused an allowed edit for good
 
-**Found by** the tester of mixed fleets.
+**Found by** the tester model of mixed fleets.
 
 **Symptom.** `forbidden` in every sync, since the edit lacked a valid attestation.
 
@@ -15,5 +15,5 @@
 **Cost.** One signature, and its bytes on the wire and the tablet's disk, for each such document in a first download.
 
 **Left.** While a node runs 0.2.0 on an empty directory, its second key is refused, and so are its handovers through a foreign depot, until it reaches a hub or gets a new credential.
-Only that binary could do better: to a hub its request is that of a copied token, which must not register a key. The tester of the credential fixes confirmed that.
+Only that binary could do better: to a hub its request is that of a copied token, which must not register a key. The tester model of the credential fixes confirmed that.
 `TestTabletHandsOverThroughAForeignDepotAfterARollback` is expected to fail.

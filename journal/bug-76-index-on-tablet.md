@@ -1,6 +1,6 @@
 # Bug 76: an index's design document on a tablet failed every sync
 
-**Found by** an earlier tester, who ran `coppice index create` on a tablet, and the tester of the leads, who restored a hub without an index that tablets held.
+**Found by** an earlier tester model, who ran `coppice index create` on a tablet, and the tester model of the leads, who restored a hub without an index that tablets held.
 
 **Cause.** A server refuses index definitions from a device, which offers them for ever.
 

@@ -1,6 +1,6 @@
 # Bug 77: one document stopped a whole `_replicate`, or was never retried
 
-**Found by** the testers of the clients, of sync and of the known limits.
+**Found by** the tester models of the clients, of sync and of the known limits.
 
 | Trigger | Cause | Fix |
 |---|---|---|
@@ -32,5 +32,5 @@ Cost: the target gets one local document, and a former reader can learn that a r
 return, and would not list it again. The server instead remembers, in memory and for ten minutes, the leaves that it has listed to that credential, and
 serves exactly those. The reader was entitled to them when they were listed, so it learns no later body.
 
-**Counted twice.** The tester of the APIs saw a failing document twice in `doc_write_failures` after an edit, since the retry and the feed both listed it.
+**Counted twice.** The tester model of the APIs saw a failing document twice in `doc_write_failures` after an edit, since the retry and the feed both listed it.
 A revision now counts once: `TestPushCountsAnEditedFailingDocumentOnce`.

@@ -1,6 +1,6 @@
 # Bug 78: a damaged photo was not repaired although a peer had it
 
-**Found by** the testers of attachments and of the operator's tools. One `GET` quarantined a file and fetched nothing, and a depot that was one edit behind was never asked.
+**Found by** the tester models of attachments and of the operator's tools. One `GET` quarantined a file and fetched nothing, and a depot that was one edit behind was never asked.
 
 **Cause.** `http.ServeContent` discards read errors. A client was asked only if its state was equal.
 

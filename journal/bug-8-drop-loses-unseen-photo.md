@@ -1,6 +1,6 @@
 # Bug 8: a depot that dropped an order deleted a photo that no hub had seen
 
-**Found by** the tester of attachments. An offline edit that kept the photo was refused for good.
+**Found by** the tester model of attachments. An offline edit that kept the photo was refused for good.
 
 **Cause.** A drop skipped the retention, although a removal proves only that the hubs hold a descendant.
 

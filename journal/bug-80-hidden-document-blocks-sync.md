@@ -1,6 +1,6 @@
 # Bug 80: with the on-demand mode off, a hidden order failed every sync
 
-**Found by** the testers of attachments and of the app interface.
+**Found by** the tester models of attachments and of the app interface.
 
 **Cause.** The node tried to download the attachments of a document that it may no longer read.
 

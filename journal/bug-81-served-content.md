@@ -1,6 +1,6 @@
 # Bug 81: photos of a wide document stalled a hub, and large downloads evicted each other
 
-**Found by** the stress tester: 12 ms of processor time for each photo under one mutex, and 23 of 64 tablets that restarted a download.
+**Found by** the stress tester model: 12 ms of processor time for each photo under one mutex, and 23 of 64 tablets that restarted a download.
 
 **Cause.** Each fetch and each commit visited every peer's leases of the document. All staged copies shared one budget, which evicted those being sent.
 

@@ -1,6 +1,6 @@
 # Bug 82: one device took unbounded processor time and memory from a hub
 
-**Found by** the tester of the documented limits, from the project's journal.
+**Found by** the tester model of the documented limits, from the project's journal.
 
 **Symptom.** 103 KB of deltas that do not apply cost the hub 30 s of processor time. 60,000 refused ids of 2,000 bytes held 187 MiB of its heap.
 
@@ -17,5 +17,5 @@ ending the session at the limit would have. The next ordinary session retries th
 Test: `TestRefusedIDsOfOneDeviceTakeBoundedMemory`, which now measures the stored list instead of the reported count.
 Cost: such a device reconciles in every sync, and an unlisted document that it corrects stays counted until then. The limit is per session, of which a credential has 32, and does not apply to depots.
 
-**A stall that this caused.** The tester of the fixes of sync filled a hub while a connected tablet wrote 45,000 orders. The unlisted ones were retried only once the list was empty, which one
+**A stall that this caused.** The tester model of the fixes of sync filled a hub while a connected tablet wrote 45,000 orders. The unlisted ones were retried only once the list was empty, which one
 lasting refusal prevented. The session now ends when the list has shrunk to half of its limit, and otherwise after 10 minutes. Test: `TestContinuousLinkRetriesUnlistedDeferrals`.

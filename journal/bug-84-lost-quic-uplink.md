@@ -1,6 +1,6 @@
 # Bug 84: lost uplink UDP stalled a sync for 50 s
 
-**Found by** the tester of sync.
+**Found by** the tester model of sync.
 
 **Symptom.** With the client's UDP packets dropped after the handshake, the upload of one document took 52 s.
 

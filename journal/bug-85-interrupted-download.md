@@ -1,6 +1,6 @@
 # Bug 85: a failover or a discard failed a concurrent download
 
-**Found by** the tester of known limits.
+**Found by** the tester model of known limits.
 
 **Cause.** A depot and its tablet had the same timeout, and the depot retried the silent hub. A discard restarts the link, which ended its downloads and syncs.
 

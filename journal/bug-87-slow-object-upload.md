@@ -1,6 +1,6 @@
 # Bug 87: a slow upload to the bucket always timed out
 
-**Found by** the tester of photos.
+**Found by** the tester model of photos.
 
 **Symptom.** Through a tunnel at 150 KB/s, each migration of a 3 MB photo failed with "no progress for 10s".
 

@@ -1,6 +1,6 @@
 # Bug 88: a pause blocked a text edit, and did not stop a hub's photos
 
-**Found by** the tester of attachments.
+**Found by** the tester model of attachments.
 
 **Cause.** The sender tested the pause before it tested whether it had the content. Only outgoing sessions knew of the pause.
 

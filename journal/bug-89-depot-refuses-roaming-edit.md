@@ -1,6 +1,6 @@
 # Bug 89: a depot with another creation of an id refuses a roaming tablet's edit
 
-**Found by** the tester of mixed fleets; the manual stated it. **Open.**
+**Found by** the tester model of mixed fleets; the manual stated it. **Open.**
 
 **How it shows.** A crew has created the id of another crew's order through its depot, and the hub has refused that. The depot then refuses the real order from a roaming tablet.
 The edit stays on the tablet and is listed as refused, until the tablet reaches a hub or the depot's creation is discarded.

@@ -1,6 +1,6 @@
 # Bug 9: a node evicted before any hub retained, or after a discard
 
-**Found by** the tester of attachments, with a depot that was switched to on demand while cut off, and with an author whose depot discarded its order.
+**Found by** the tester model of attachments, with a depot that was switched to on demand while cut off, and with an author whose depot discarded its order.
 
 **Cause.** Eviction used a watermark from sessions that had not announced the mode. A discard removed the document from the exclusions.
 

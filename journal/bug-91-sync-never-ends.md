@@ -1,6 +1,6 @@
 # Bug 91: on breaking links, a push did not return and a restored depot stayed at 503
 
-**Found by** the tester of the documented limits.
+**Found by** the tester model of the documented limits.
 
 **Symptom.** A one-shot sync to a 0.2.0 hub never returned while photos kept arriving. A restored depot stayed unready while a large credential kept changing.
 

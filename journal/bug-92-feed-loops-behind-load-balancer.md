@@ -1,6 +1,6 @@
 # Bug 92: a stock client behind a load balancer without affinity looped on the feed
 
-**Found by** an earlier tester of load, and recorded in the project's journal.
+**Found by** an earlier tester model of load, and recorded in the project's journal.
 
 **Symptom.** A client whose requests alternated between two hubs read the first page for ever.
 

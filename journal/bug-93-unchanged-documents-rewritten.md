@@ -1,6 +1,6 @@
 # Bug 93: unchanged documents were written or sent again
 
-**Found by** the testers of the clients and of the known limits.
+**Found by** the tester models of the clients and of the known limits.
 
 **A repeated relay from CouchDB** changed every document on the target. Its temporary database gives each revision a new dot in each run, and the native push carried those.
 A relay from a stock source now pushes with CouchDB's protocol, which sends only missing revisions. Keeping the temporary database would have kept a copy

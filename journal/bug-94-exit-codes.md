@@ -1,6 +1,6 @@
 # Bug 94: commands failed, or gave the wrong exit code
 
-**Found.** The tester of the operator's tools, and the tester of leads, in five scripts.
+**Found.** The tester model of the operator's tools, and the tester model of leads, in five scripts.
 
 **Cause.** An interruption of `restore` looked like a damaged input, and an aborted response like any error. The URL was published once, also on a
 full disk. `import` sent every document as JSON of at most 60 MiB. A full disk in `objects migrate` was not classified. `Put` tested the values of

@@ -1,6 +1,6 @@
 # Bug 96: the manual contradicted itself, and a single hub could not follow its rollback
 
-**Found by** the tester who listed the promises, and the testers of the clients and of the leads.
+**Found by** the tester model who listed the promises, and the tester models of the clients and of the leads.
 
 **Cause.** A summary on one page was not changed when another page gained an exception. No test ran the rollback of a single hub.
 

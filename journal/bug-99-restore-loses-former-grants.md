@@ -1,6 +1,6 @@
 # Bug 99: a restored hub refused the edit of a tablet that had changed crews
 
-**Found by** the tester of the operator's tools.
+**Found by** the tester model of the operator's tools.
 
 **Symptom.** An edit that the hub had lost was hidden on the tablet, and refused in every sync.
 
@@ -17,5 +17,5 @@ Taking the restored record's grants as the former ones was rejected: it misses a
 
 **Third fix.** A depot's first report after a loss also returns larger former grants, which that digest verifies (`TestRestoredHubGetsLongFormerGrantsFromADepot`).
 
-**Left.** Tokens of 0.3.0 or earlier, and larger former grants that followed the backup if no depot has returned them to the hub that gets the token's first request, as the tester of the fix showed with two hubs (`TestRestoredHubKeepsLongFormerGrantsThatFollowedItsBackup`):
+**Left.** Tokens of 0.3.0 or earlier, and larger former grants that followed the backup if no depot has returned them to the hub that gets the token's first request, as the tester model of the fix showed with two hubs (`TestRestoredHubKeepsLongFormerGrantsThatFollowedItsBackup`):
 grant the former channels again. The script's `_replicate` still copies no hidden document.

@@ -3,7 +3,7 @@
 ## Problem
 
 The targets are 12 ms on the hubs in `checkpoint`, 20 in `lan`, 40 for a first sync, and 70 ms on a tablet that stays under 56 MiB.
-[hub-cpu.md](hub-cpu.md), [sending-cost.md](sending-cost.md) and [write-path.md](write-path.md) have the earlier rounds.
+[hub-cpu.md](hub-cpu.md), [sending-cost.md](sending-cost.md) and [write-path.md](write-path.md) have the earlier attempts.
 
 **All four are missed.** A tablet takes 12 to 18% less and peaks 2 to 3 MiB lower. The hubs take as long as before.
 

@@ -70,7 +70,7 @@ Another reader, who wrote none of these either, asked the same questions.
 
 `TestEmptyServerRestartedBeforeItsFirstSyncRefusesRevokedTokens` failed in up to a third of its runs: its catch-up took 175 to 185 simulated seconds against a limit of 180, where 0.4.0 took 126 to 130.
 The fixture gave a hub a new identity key at each start, and each key adds a pin for every earlier one, so the hub pushed about 95 records. It now keeps its key, as a real hub does, and takes 136 to 142 s.
-The limit, faults and assertions are unchanged. A second reader found it as strict, except that the test no longer loses an identity during a recovery.
+The limit, faults and assertions are unchanged. A second model found it as strict, except that the test no longer loses an identity during a recovery.
 
 A real hub that loses its identity key repeatedly also adds pins quadratically. The remaining 8% over 0.4.0 is unexplained.
 

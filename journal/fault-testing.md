@@ -2,17 +2,17 @@
 
 ## Problem
 
-The [simulation](simulation.md) covers neither HTTP, TLS, credentials, signals nor a real `fsync`. `test/faults` is a second check, written from the brief and `docs/` by a model that had written none of the product. It shares only the revision hash, the HTTP client and the process launcher with the product, and nothing with the simulation.
+The [simulation](simulation.md) covers neither HTTP, TLS, credentials, signals nor a real `fsync`. `test/faults` is a second check, written from the requirements and `docs/` by a model that had written none of the product. It shares only the revision hash, the HTTP client and the process launcher with the product, and nothing with the simulation.
 
 ## Promises
 
 | Source | Promise | Checked here |
 |---|---|---|
-| Brief 1 | An acknowledged write survives its node's crash; once replicated it is never lost | Yes |
-| Brief 2 | A leaf disappears only when extended; pruning keeps leaves and bodies | Yes |
-| Brief 3 | Replicas converge on leaves, winner and conflicts | Yes |
-| Brief 4 | A node reads its own writes, and refuses stale ones | Yes, and a current parent is not refused |
-| Brief 5 | Missing ancestors never stall or crash replication | Yes, as convergence at `revs_limit` 2 to 5; an unrequested exit fails the run |
+| Requirement 1 | An acknowledged write survives its node's crash; once replicated it is never lost | Yes |
+| Requirement 2 | A leaf disappears only when extended; pruning keeps leaves and bodies | Yes |
+| Requirement 3 | Replicas converge on leaves, winner and conflicts | Yes |
+| Requirement 4 | A node reads its own writes, and refuses stale ones | Yes, and a current parent is not refused |
+| Requirement 5 | Missing ancestors never stall or crash replication | Yes, as convergence at `revs_limit` 2 to 5; an unrequested exit fails the run |
 | `guarantees.md` | No false conflict | Yes, except for a revision that was written twice |
 | `guarantees.md` | Whatever a node has shown is durable; a successful sync is durable on both sides | Yes |
 | `guarantees.md` | An empty or restored disk catches up before it answers | Yes; for an unmarked copy, only that it keeps its image and converges |

@@ -106,7 +106,7 @@ pushed leaf, and `HasSupersededLeaf` made the tablet sync again. Under `auto_mer
 | Its hub CPU, ms | 94-100 | | 127-129 |
 
 At 8 a second a crew's ten tablets arrive within 7.5 s, and the second scan also brings about 90 of their changes, which a tablet would otherwise get next time.
-That misses the target of 5% more bytes in one seed (7.7%), and that of 1.15 times the p99 in the same (1.21). The storm of the brief spreads a crew over 120 s.
+That misses the target of 5% more bytes in one seed (7.7%), and that of 1.15 times the p99 in the same (1.21). The target storm spreads a crew over 120 s.
 
 2,000 branches merge in 230 ms with their commit. Merging costs a hub about 15 ms per catch-up, of which a third is reading the records.
 

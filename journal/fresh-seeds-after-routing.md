@@ -82,7 +82,7 @@ That was an attempt to reproduce 640000194, which passes at d5b3d7ef and at its 
 | 742006261 | A release made the hub accept a second listed record before its own release, and the check called its leaf a leak | The check notes the leaves of each listed record at the first release of its document. A first version took their union, which omits an ancestor, and failed seed 743005098 |
 | 743002036 | A tablet had uploaded its edit only ad hoc, and got the descendant from another tablet, which never had the id. The guard kept the leaf, as the manual states, and the check expects that only after a server's lost disk | The check also expects it on a node to which a tablet has sent ad hoc |
 | 743003749 (bug 737) | A rebuild had only tombstones without channels, and derived a creation that matches no other | Open. Letting such a creation match any would let a client claim one |
-| 730009271 | A stock peer brought a descendant of an unsent move to a tablet without the document. That is a creation request, which moves nothing, so the tablet rightly hid it | The check expects that, as it does after a truncated path. A second reader agreed, and a store test has the outcome |
+| 730009271 | A stock peer brought a descendant of an unsent move to a tablet without the document. That is a creation request, which moves nothing, so the tablet rightly hid it | The check expects that, as it does after a truncated path. A second model agreed, and a store test has the outcome |
 
 For bug 730, keeping a client's final creations at an equal version vector was rejected on paper: it would also keep those that a hub has lost.
 

@@ -43,7 +43,7 @@ The 2 s timeout also caused a wrong answer: a peer that was slow for the credent
 
 ## Bug 460: hubs that waited vouched for each other
 
-The independent tester started two or three hubs together from volume snapshots, from backups, and from one snapshot beside a peer that had been stopped. In all 12 runs a hub answered
+The independent tester model started two or three hubs together from volume snapshots, from backups, and from one snapshot beside a peer that had been stopped. In all 12 runs a hub answered
 404 within 225 ms for an order that a connected depot held, because any delivery ended the wait.
 
 | Option | Result |

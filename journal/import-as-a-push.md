@@ -3,7 +3,7 @@
 ## Problem
 
 Release 0.4.0 inferred from an export's fingerprints whether an imported tombstone was a deletion, and whether a leaf had moved its
-document. Each tester found another history in which the inference was wrong (bugs 60, 273, 313), and each fix added a case.
+document. Each tester model found another history in which the inference was wrong (bugs 60, 273, 313), and each fix added a case.
 
 ## Decision
 

@@ -1,6 +1,6 @@
 # Independent check of ids, witnesses and omitted content
 
-The tester wrote none of that code, and used fleets on a simulated clock. Real processes ran only in the existing suites.
+The tester model wrote none of that code, and used fleets on a simulated clock. Real processes ran only in the existing suites.
 
 ## Attempts
 

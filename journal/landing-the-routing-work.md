@@ -28,16 +28,16 @@ Seven repetitions passed, and so did repetitions of the new and the real-time te
 | `open`, failing of 109 | 106 | 88 | 26 |
 
 Of the 26, `removal_of_large_documents_exhausts_memory` has passed since (bug 889). Four stop in their setup, because they expect the former routing or rollback:
-adapted copies of two pass, one is bug 813 and one bug 856. The others are known issues 775 to 794.
+adapted copies of two pass, one is bug 813 and one bug 856. The others are bugs 775 to 794.
 [older-reproductions.md](older-reproductions.md) has the older scripts, and [fault-test-review.md](fault-test-review.md) the review of the fault tests.
 
 ## Testers
 
 Three tester models had the core, the clients and the operator's tools, and reported 26 finds, some of them twice. Two more tried the fixes, and reported 11.
-Eight of those came from the fixes, and two of them lost edits (bugs 764 and 772). A third found three faults in the fix of bugs 856 and 857, which was therefore left out. So a fix without a tester is not known to be safe.
+Eight of those came from the fixes, and two of them lost edits (bugs 764 and 772). A third found three faults in the fix of bugs 856 and 857, which was therefore left out. So a fix without a tester model is not known to be safe.
 
-No tester has run the fixes of bugs 766, 767, 771, 773, 801 to 811, 822 to 826, 832, 855, 877, 878, 881, 884 to 886, 889, 900 to 908, 910 to 915, 932, 933, 935 to 939, 950, 951, 632 and 693.
-For 795, 965 and the second versions of 763 to 765, 772, 821 and 830, a tester only repeated the existing scripts.
+No tester model has run the fixes of bugs 766, 767, 771, 773, 801 to 811, 822 to 826, 832, 855, 877, 878, 881, 884 to 886, 889, 900 to 908, 910 to 915, 932, 933, 935 to 939, 950, 951, 632 and 693.
+For 795, 965 and the second versions of 763 to 765, 772, 821 and 830, a tester model only repeated the existing scripts.
 
 ## A timeout in the test of the memory budget
 

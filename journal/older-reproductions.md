@@ -1,6 +1,6 @@
 # Older reproduction scripts after the change of routing
 
-Seventeen scripts of earlier rounds failed at 036981dd. Three measure costs, and are not judged here. A model ran the other fourteen again at 112734cd, each in an adapted copy.
+Seventeen older scripts failed at 036981dd. Three measure costs, and are not judged here. A model ran the other fourteen again at 112734cd, each in an adapted copy.
 **None shows a loss or a wrong answer. Four show behaviour that the new design has made worse on purpose:** three edits now need a release, and a full hub refuses photos.
 
 | Script | Cause | The adapted copy requires, and gets | Project test |

@@ -47,7 +47,7 @@ requested, and applies to the retries of that depot's quarantined records. A dep
 | A depot kept a record whose content was lost for ever, and never caught up | Seeds 557 and 3710 | It forwards the push without a lost attachment, and asks the sender again for a lost push |
 | The second hub merged a refused record with former grants that had ended only on the first | A flaky security test | The record notes that none was in effect where it arrived |
 | A release without `--accept-move` moved the document, once a release added the requested channel to the history | The test on real processes | It also outranks the record's requests |
-| Holders of a creation that a hub had displaced called it uploaded for ever (bug 400) | A tester, on partitioned hubs | A node offers its state again, once, when a removal shares no writer with it. Doing so only for acknowledged states failed in 4 of 6 runs on real processes, where an echoed state is not acknowledged yet. Each direct holder then adds a record |
+| Holders of a creation that a hub had displaced called it uploaded for ever (bug 400) | A tester model, on partitioned hubs | A node offers its state again, once, when a removal shares no writer with it. Doing so only for acknowledged states failed in 4 of 6 runs on real processes, where an echoed state is not acknowledged yet. Each direct holder then adds a record |
 | A foreign depot called ordinary edits refused until the hub answered | A stock test | It leaves a push undecided that follows a final assignment, or is a stock revision above generation 1. Doing so for every claimed creation hid a real refusal between two depots |
 
 ## Downloads at a foreign depot

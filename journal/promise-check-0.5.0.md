@@ -1,26 +1,26 @@
 # The promise check of 0.5.0
 
-Someone who wrote none of the code checked the promises against recorded histories of real processes, after routing by assignments,
+A model that wrote none of the code checked the promises against recorded histories of real processes, after routing by assignments,
 pending records and the witness gate had replaced the old rules. The first runs used 3147d5bb, and the repeat 048c37c5.
 
 ## The promises
 
 | Promise | Source | Check | Result |
 |---|---|---|---|
-| An acknowledged write survives a crash; a replicated one is never lost | Brief, guarantee 1 | Histories | Holds |
-| A leaf disappears only when it is extended, and has its body and attachments | Brief, guarantee 2 | Histories | Holds |
-| Replicas converge on leaves, winner, conflicts and channels | Brief, guarantee 3, dropping.md | Histories | Bug 407 |
-| A node reads its own writes, and refuses stale ones | Brief, guarantee 4 | Histories | Holds, except for forwarded stock pushes |
-| No stall and no false conflict after pruning (`revs_limit` 1 and 4) | Brief, guarantees 5 and 6 | Histories | Holds, with guarantee 6's exceptions |
+| An acknowledged write survives a crash; a replicated one is never lost | Requirements, guarantee 1 | Histories | Holds |
+| A leaf disappears only when it is extended, and has its body and attachments | Requirements, guarantee 2 | Histories | Holds |
+| Replicas converge on leaves, winner, conflicts and channels | Requirements, guarantee 3, dropping.md | Histories | Bug 407 |
+| A node reads its own writes, and refuses stale ones | Requirements, guarantee 4 | Histories | Holds, except for forwarded stock pushes |
+| No stall and no false conflict after pruning (`revs_limit` 1 and 4) | Requirements, guarantees 5 and 6 | Histories | Holds, with guarantee 6's exceptions |
 | A successful sync covers both sides; a status is never early | Guarantee 1, status.md | Histories, collisions | Bug 400 |
-| A hub's move holds; exactly one of two moves does; the loser is listed | dropping.md, issue 38 | Histories | Holds |
-| A former crew's edit arrives as a conflict, and that crew reads no later body | dropping.md, issue 38 | Histories | Bug 403 |
-| An edit against a deletion is listed | dropping.md, issue 38 | Histories | Holds |
-| Creating another crew's id grants no read, also after a release | dropping.md, issue 38 | Collisions | Holds |
+| A hub's move holds; exactly one of two moves does; the loser is listed | dropping.md | Histories | Holds |
+| A former crew's edit arrives as a conflict, and that crew reads no later body | dropping.md | Histories | Bug 403 |
+| An edit against a deletion is listed | dropping.md | Histories | Holds |
+| Creating another crew's id grants no read, also after a release | dropping.md | Collisions | Holds |
 | A creation needs only write grants | security.md | A reproduction | Bug 401 |
-| A refused push reaches both hubs with its attachments; the metric counts it; its author keeps and lists it; a release moves nothing | security.md, issue 38 | Collisions | Bug 400 |
-| Without a lost disk, no legitimate edit needs a release | Issue 38 | Histories | Bug 407 |
-| An upgrade under load loses nothing; tablets of 0.4.0 lose no move | Issue 38 | Histories | Bug 402 |
+| A refused push reaches both hubs with its attachments; the metric counts it; its author keeps and lists it; a release moves nothing | security.md | Collisions | Bug 400 |
+| Without a lost disk, no legitimate edit needs a release | The design of routing | Histories | Bug 407 |
+| An upgrade under load loses nothing; tablets of 0.4.0 lose no move | The design of routing | Histories | Bug 402 |
 | A hub on an old disk catches up before it answers, and accepts no revoked token | recovery.md | Restores | Tokens hold. Bug 406, and a stale peer (below) |
 
 ## Method
@@ -100,7 +100,7 @@ At 43a70334, on an overloaded machine, 274 of all 313 scripts passed, five of th
 ## Not checked
 
 Power loss and full disks under load; QUIC, because the proxies carry only TCP; real PouchDB, CouchDB or RxDB clients in histories; buckets; the quarantine's CLI, console
-and limits; retries after a grant changes; key rotation; rollback to 0.4.0; the 10 s without a hub during an upgrade; the brief's scale.
+and limits; retries after a grant changes; key rotation; rollback to 0.4.0; the 10 s without a hub during an upgrade; the full scale.
 
 After the fix of 407, only ten histories ran, with both failing seeds; all were clean. Timing differs between runs, so the test in `overruled_correction_test.go` is the evidence. Nobody else has reviewed that fix.
 
@@ -111,14 +111,14 @@ The release commit is f5487695. Its product code differs from 72007c34 only in `
 
 | Promise | Source | What was checked, over all four commits |
 |---|---|---|
-| No acknowledged write is lost; a node or a region reads its own writes and refuses stale ones; replicas converge | Brief, guarantees 1 to 4, shards.md | 378,648 acknowledged writes under 3,453 faults |
+| No acknowledged write is lost; a node or a region reads its own writes and refuses stale ones; replicas converge | Requirements, guarantees 1 to 4, shards.md | 378,648 acknowledged writes under 3,453 faults |
 | After 201 with `w=2`, both hubs or regions have the write | Guarantee 1 | 11,374 writes, against every later read of a hub. 70 times, the author then lost its disk, and so did a hub if the author was none |
 | A successful sync covers both sides | Guarantee 1 | 12,751 syncs beside a continuous session, 6,701 of them with a concurrent local write |
 | No 404 or short listing for an unreachable shard; one feed holds across hubs and regions | shards.md | Throughout, with 434 accepted move requests, drains, `remove-hub --force`, backups and the conversion of two hubs |
 | Clients leave a killed or paused hub; a region serves alone | failover.md, shards.md | 900 edits during outages. All arrived, the slowest after 1.9 s |
 | A merge has every edit of both sides, follows its rules, and decides no real conflict | history.md | 2,794 automatic merges |
 | History names the right author and change | history.md | 122,949 rows. Missing rows and authors were only counted, because a lost disk or 0.4.0 explains them |
-| Generation 60 against 900 merges; a merge neither moves nor restores; `_diff`, revert and grants | Brief, history.md | Scripted cases at 6f320016 and f5487695 |
+| Generation 60 against 900 merges; a merge neither moves nor restores; `_diff`, revert and grants | Requirements, history.md | Scripted cases at 6f320016 and f5487695 |
 | An upgrade in the documented order loses nothing | upgrading.md | 22 fleets of real 0.4.0 binaries under load. In 13, two tablets stayed on 0.4.0 |
 
 **Operations** is a new checker. Each body names every operation that it includes, so the causal order determines the content of each leaf, also of a merge.
@@ -151,11 +151,11 @@ None was repeated, and none was traced to the product.
 Reading 6dbdaaec, c94f9937, 3f163cf3 and a906ca26 found no defect. Two configurations aim at them, with constant one-shot syncs, concurrent writes and silent links.
 The code lets an overtaken sync end before it has the server's merge, which history.md does not mention. That did not occur in 24 scripted attempts.
 
-**One report stays unexplained.** In someone else's sharded run, shortly before a906ca26, a tablet kept generation 1 of a reassigned order for 3 minutes. No record was saved.
+**One report stays unexplained.** In another model's sharded run, shortly before a906ca26, a tablet kept generation 1 of a reassigned order for 3 minutes. No record was saved.
 It recurred in none of the seven sharded runs of `test/faults` that reached their final reads. Nor did 16 scripted variants show it: an emptied or killed depot and gateways, a foreign depot, a stale gateway, and a second creation.
 
 ### Not covered
 
-Power loss, full and slow disks; the brief's scale and the failover times of failover.md; standby checkpoints, which need 512 documents; hints through a depot; `gateway assign` and `drain`;
+Power loss, full and slow disks; the full scale and the failover times of failover.md; standby checkpoints, which need 512 documents; hints through a depot; `gateway assign` and `drain`;
 the loss of every disk of a region; deletions and moves with `auto_merge` under faults; `by_index`, `atomic` and the expiry of history; rollback; stock clients; buckets; the 50,000 seeds and the reproduction scripts.
 The checkers are not in the repository, and nobody else has read them.

@@ -1,6 +1,6 @@
 # Review of pushed pages
 
-Someone who had written none of it read the new sync path line by line: pushed pages, the first flight, hints, deltas and stamps, the delivered
+A model that had written none of it read the new sync path line by line: pushed pages, the first flight, hints, deltas and stamps, the delivered
 position, shared snapshots, channel digests and the narrower wait of a scan. Hedging, the QUIC handover, `lzp`, kept bases and aged histories
 followed as they landed. All fault tests passed at the time. Each finding below had a failing test before its fix.
 

@@ -410,7 +410,7 @@ A clock in the counter cures that, but depends on the depots' clocks agreeing, a
 
 `import --edited` still converts each line alone, so it can change the winner of a document with several lines. Skipping those documents would lose their edits instead.
 
-## Four errors of the checker in the last round
+## Four later errors of the checker
 
 | Seed | What the product did | Correction |
 |---|---|---|

@@ -3,7 +3,7 @@
 ## The problem
 
 With 4,000 connected tablets, an edit took 2.3 s at p99 after a hub was killed and 9.9 s after a pause. Tablets never left a hub with 2 s per fsync (8 s) or 5% of a processor (24 s).
-The causes were measured in issue 40: an idle tablet hears a heartbeat every 20 s, heartbeats prove only that a timer runs, and a move verifies a hint by reading the whole channel.
+The causes had been measured: an idle tablet hears a heartbeat every 20 s, heartbeats prove only that a timer runs, and a move verifies a hint by reading the whole channel.
 A full second session reached 37 ms, at 1.8 times the hub CPU.
 
 All figures below come from one shared machine, on eight cores that held both hubs and all tablets, at load averages of 30 to 250. Most are single runs. Every run verified every replica.

@@ -30,7 +30,7 @@ The other fixes had caused or widened bugs 1080 to 1083, 1085, 1086, 1100 and 11
 
 The fix of the loss 1090 caused the passing refusals 1160 and 1161, and stays because the loss was worse.
 
-No second tester has run the fixes of bugs 1086, 1100 and 1153, nor those of 692 and 738 on real processes.
+No second tester model has run the fixes of bugs 1086, 1100 and 1153, nor those of 692 and 738 on real processes.
 
 ## Leads without a bug number
 
