@@ -36,7 +36,7 @@ type Slot struct {
 	// Next is the target of a move. It sets IsNextReady once it has caught up, and Hub then hands the shard over.
 	Next        string `json:"next,omitzero"`
 	IsNextReady bool   `json:"next_ready,omitzero"`
-	// Version counts the changes of the slot.
+	// Version increases with each change of the slot.
 	Version uint64 `json:"version,omitzero"`
 }
 

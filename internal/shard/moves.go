@@ -56,11 +56,17 @@ func (m *Map) IsRemoved(hubName string) bool {
 	return hub.State == HubRemoved
 }
 
+// A handover raises the version of its slot to the next multiple of handoverVersionStep, so it outranks every concurrent change
+// that is no handover. Otherwise the former hub could serve again, without the writes that its successor has acknowledged.
+const handoverVersionStep = 1 << 16
+
 // setSlot changes m in place.
 func (m *Map) setSlot(s Shard, region string, slot Slot) {
 	previous := m.Slots[s.Index][region]
 	if slot.Version = previous.Version; slot != previous {
-		slot.Version++
+		if slot.Version++; slot.Hub != previous.Hub {
+			slot.Version = (previous.Version/handoverVersionStep + 1) * handoverVersionStep
+		}
 		m.Slots[s.Index][region] = slot
 	}
 }

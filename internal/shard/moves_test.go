@@ -53,6 +53,26 @@ func TestSourceServesUntilItCompletesTheMove(t *testing.T) {
 	}
 }
 
+func TestHandoverOutranksConcurrentChanges(t *testing.T) {
+	s := Shard{0, 2}
+	initial := buildMap(t, 2, "east", "west", "east")
+	for _, names := range [][2]string{{"hub-0", "hub-2"}, {"hub-2", "hub-0"}} {
+		source, target := names[0], names[1]
+		started, err := initial.Move(0, source, target)
+		require.NoError(t, err)
+		changed := started.MarkReady(s, target)
+		completed := changed.CompleteMove(s, target)
+		for changeCount := 1; changeCount <= 3; changeCount++ { // Cancel the move, restart it, and cancel it again.
+			changed, err = changed.Move(0, names[changeCount%2], names[1-changeCount%2])
+			require.NoError(t, err)
+			if state := changed.Merge(completed).GetReplicaState(s, target); state != ReplicaActive {
+				t.Errorf("after %d concurrent changes, the replica on %s is %s, expected active", changeCount, target, state)
+			}
+		}
+		initial = completed
+	}
+}
+
 func TestRebalanceMovesTheFewestShards(t *testing.T) {
 	m, err := buildMap(t, 12, "east", "west", "east").AddHub(Hub{Name: "new", URL: "new", Region: "east"})
 	require.NoError(t, err)
