@@ -3,11 +3,13 @@ package simulation
 import (
 	"math/rand/v2"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/test/bubbletest"
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -52,6 +54,36 @@ func TestTabletFollowsTwoMovesAfterThreeWeeksOffline(t *testing.T) {
 			t.Errorf("a write to the former crew: %d %s, expected 403", status, reply)
 		}
 		return true
+	})
+}
+
+// The tablet accepts edits of an order until its removal arrives. The order here is the last of 2,000.
+func TestEditDuringACrewChangeNeedsNoRelease(t *testing.T) {
+	knownbug.ExpectFailure(t, 1601, "the credential needs read and write grants")
+	bubbletest.Run(t, func(t *testing.T) {
+		random, c := rand.New(rand.NewPCG(1, 1)), configuration{HubCount: 1, DepotCount: 1, TabletCount: 1}
+		c.Network.BytesPerSecond = 16 << 10
+		f := newGroupFleet(newFleet(c, random), random)
+		defer f.stopServers()
+		hub, tablet := f.hubs[0], f.tablets[0]
+		f.depots[0].losePower()
+		hub.sendRequest("", http.MethodPost, "/orders/_bulk_docs", `{"docs":[`+strings.Repeat(`{"channels":["crew0"]},`, 1999)+`{"_id":"order","channels":["crew0"]}]}`)
+		time.Sleep(quietTime)
+		tablet.requireReply(t, "", "GET /orders", http.StatusOK, `"doc_count":2000,`)
+		_, order := tablet.sendRequest("", http.MethodGet, "/orders/order", "")
+
+		f.moveMember(tablet.name, "crew1")
+		for deadline := time.Now().Add(quietTime); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+			if _, reply := tablet.sendRequest("", http.MethodGet, "/orders/_all_docs?skip=500&limit=1", ""); !strings.Contains(reply, `"id"`) {
+				break
+			}
+		}
+		status, reply := tablet.sendRequest("", http.MethodPut, "/orders/order", order)
+		if status != http.StatusCreated && status != http.StatusConflict {
+			t.Fatalf("the edit: %d %s, expected 201, or 409 for a hidden order", status, reply)
+		}
+		time.Sleep(quietTime)
+		hub.requireReply(t, "", "GET /orders/_quarantine", http.StatusOK, `"rows":[]`)
 	})
 }
 
