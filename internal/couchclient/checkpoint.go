@@ -176,6 +176,12 @@ func (c *checkpointer) disableIfDenied(err error) bool {
 	return true
 }
 
+func (c *checkpointer) isDisabled() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.disabled
+}
+
 // verifyRemote fails if the remote database was rolled back to before the latest write.
 func (c *checkpointer) verifyRemote(ctx context.Context) error {
 	c.mutex.Lock()

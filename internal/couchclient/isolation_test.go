@@ -184,26 +184,66 @@ func TestPushIsolatesARevisionThatAProxyRefuses(t *testing.T) {
 		t.Run(http.StatusText(status), func(t *testing.T) {
 			f := newFixture(t, true)
 			writeDocuments(t, f.source, "order-", 20)
-			refuseWrites := func(text string) {
-				f.setInterceptor(func(w http.ResponseWriter, r *http.Request, _ http.Handler) bool {
-					isRefused := strings.HasSuffix(r.URL.Path, "/_bulk_docs") && bytes.Contains(readRequestBody(r), []byte(text))
-					if isRefused {
-						w.WriteHeader(status)
-					}
-					return isRefused
-				})
-			}
-			refuseWrites(`"docs"`)
+			f.refuseRequests("/_bulk_docs", `"docs"`, status)
 			if statistics, err := couchclient.Replicate(t.Context(), f.buildOptions()); err == nil || statistics.WriteFailures != 0 {
 				t.Errorf("Replicate() = %+v, %v, expected an error and no failed revision while every write is refused", statistics, err)
 			}
-			refuseWrites(`"order-7"`)
+			f.refuseRequests("/_bulk_docs", `"order-7"`, status)
 			f.requireOneFailure(19)
 			f.setInterceptor(nil)
 			f.replicate()
 			f.requireConverged()
 		})
 	}
+}
+
+// refuseRequests answers with status each request whose path ends with suffix, and whose body contains text.
+func (f *fixture) refuseRequests(suffix, text string, status int) {
+	f.setInterceptor(func(w http.ResponseWriter, r *http.Request, _ http.Handler) bool {
+		isRefused := strings.HasSuffix(r.URL.Path, suffix) && bytes.Contains(readRequestBody(r), []byte(text))
+		if isRefused {
+			w.WriteHeader(status)
+		}
+		return isRefused
+	})
+}
+
+// Bug 1630.
+func TestDocumentWhoseIDAProxyRefusesIsSetAside(t *testing.T) {
+	t.Parallel()
+	for _, status := range []int{http.StatusForbidden, http.StatusNotAcceptable} {
+		t.Run(http.StatusText(status), func(t *testing.T) {
+			forEachDirection(t, func(t *testing.T, f *fixture) {
+				writeDocuments(t, f.source, "order-", 20)
+				f.refuseRequests("", `"order-7"`, status)
+				f.requireOneFailure(19)
+				f.setInterceptor(nil)
+				f.replicate()
+				f.requireConverged()
+			})
+		})
+	}
+}
+
+// Bug 1630.
+func TestPullIsolatesARevisionThatFailsItsWholeRequest(t *testing.T) {
+	f := newFixture(t, false)
+	writeDocuments(t, f.source, "order-", 20)
+	f.refuseRequests("/_bulk_get", `"order-7"`, http.StatusInternalServerError)
+	f.requireOneFailure(19)
+	f.setInterceptor(nil)
+	f.replicate()
+	f.requireConverged()
+}
+
+func TestRefusalOfEveryBulkReadSetsNothingAside(t *testing.T) {
+	forEachDirection(t, func(t *testing.T, f *fixture) {
+		writeDocuments(t, f.source, "order-", 3)
+		f.refuseRequests(map[bool]string{true: "/_revs_diff", false: "/_bulk_get"}[f.push], "", http.StatusForbidden)
+		if statistics, err := couchclient.Replicate(t.Context(), f.buildOptions()); err == nil || statistics.WriteFailures != 0 {
+			t.Errorf("Replicate() = %+v, %v, expected an error and no failed revision", statistics, err)
+		}
+	})
 }
 
 // The first request of the continuous replication gets no answer, so its session ends only if it is preempted.

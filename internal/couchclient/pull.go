@@ -98,7 +98,7 @@ func (p *puller) copyPage(ctx context.Context, source page, result *pageResult) 
 	if err := p.copyMissingRevisions(ctx, source, result); err != nil {
 		return err
 	}
-	return p.copyDeletedChannels(ctx, source.changes)
+	return p.copyDeletedChannels(ctx, source, result)
 }
 
 func (p *puller) copyMissingRevisions(ctx context.Context, source page, result *pageResult) error {
@@ -210,6 +210,14 @@ const maxReferenceCount = 10 * pageLength
 // shardErrorKind is CouchDB's error for all references in a shard, also if only one of them is unreadable.
 const shardErrorKind = "internal_fabric_error"
 
+// checkOutage returns an error if cause, from streamBulkGet, may be an outage. A check for a rollback must not pass during one.
+func checkOutage(cause remote.StatusError) error {
+	if cause.StatusCode == http.StatusInternalServerError {
+		return &cause
+	}
+	return nil
+}
+
 // A bulkGetItem is one revision in the result of _bulk_get for a reference.
 type bulkGetItem struct {
 	Data  jsontext.Value     `json:"ok"`
@@ -217,7 +225,7 @@ type bulkGetItem struct {
 }
 
 // streamBulkGet calls visit for each revision with which _bulk_get answers references under query, in their order.
-// It splits a request that is too large, or in which a shard fails.
+// It splits a request that is too large, or that a shard or a reference makes fail. A cause has a StatusCode only if the request for its reference has failed.
 func (r *remoteDatabase) streamBulkGet(ctx context.Context, query url.Values, references []revisionReference, visit func(reference revisionReference, data jsontext.Value, cause remote.StatusError) error) error {
 	streamHalves := func(remaining []revisionReference) error {
 		for half := range slices.Chunk(remaining, (len(remaining)+1)/2) {
@@ -234,10 +242,20 @@ func (r *remoteDatabase) streamBulkGet(ctx context.Context, query url.Values, re
 	if err != nil {
 		return err
 	}
-	response, err := r.sendRequest(ctx, request{method: http.MethodPost, path: "/_bulk_get", query: query}.withJSON(input))
-	if remote.GetStatusCode(err) == http.StatusRequestEntityTooLarge && len(references) > 1 {
+	specification := request{method: http.MethodPost, path: "/_bulk_get", query: query}
+	var response *http.Response
+	isItemFailure, err := sendBulkRequest(len(references), mayConcernOneRevision, func() (err error) {
+		response, err = r.sendRequest(ctx, specification.withJSON(input)) //nolint:bodyclose // It is closed below.
+		return err
+	}, func() error {
+		return r.exchangeJSON(ctx, specification.withJSON([]byte(`{"docs":[]}`)), nil, &struct{}{})
+	})
+	switch status := remote.GetStatusCode(err); {
+	case (isItemFailure || status == http.StatusRequestEntityTooLarge) && len(references) > 1:
 		return streamHalves(references)
-	} else if err != nil {
+	case isItemFailure && len(references) == 1:
+		return visit(references[0], nil, remote.StatusError{StatusCode: status, Kind: "request_failed", Reason: err.Error()})
+	case err != nil:
 		return err
 	}
 	defer response.Body.Close()

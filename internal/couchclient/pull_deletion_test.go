@@ -1,7 +1,10 @@
 package couchclient_test
 
 import (
+	"bytes"
+	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -77,4 +80,47 @@ func TestRetriedTombstoneOfAResolutionIsNoDeletion(t *testing.T) {
 	failFirstPhotoPull(f)
 	requireLiveWithoutConflict(t, f.target)
 	f.requireConverged()
+}
+
+// Bug 1632.
+func TestCopiedDeletionGetsItsChannelsAfterAnOutage(t *testing.T) {
+	for name, test := range map[string]struct{ isParentUnreadable, failsWholeRequest bool }{
+		"tombstone": {}, "parent": {isParentUnreadable: true}, "request for the parent": {isParentUnreadable: true, failsWholeRequest: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, false)
+			parent := writeEdits(t, f.source, store.Edit{ID: "order", Body: []byte(`{"channels":["crew"]}`), Channels: []string{"crew"}})
+			unreadable := writeEdits(t, f.source, store.Edit{ID: "order", Parent: parent, Deleted: true})
+			if test.isParentUnreadable {
+				unreadable = parent
+			}
+			for _, isDown := range []bool{true, false} {
+				f.setInterceptor(func(w http.ResponseWriter, r *http.Request, _ http.Handler) bool {
+					isRequested := func(revision revtree.RevisionID) bool {
+						return strings.HasSuffix(r.URL.Path, "/_bulk_get") && bytes.Contains(readRequestBody(r), []byte(revision.String()))
+					}
+					switch {
+					case isDown && isRequested(unreadable) && test.failsWholeRequest:
+						w.WriteHeader(http.StatusInternalServerError)
+					case isDown && isRequested(unreadable):
+						fmt.Fprint(w, `{"results":[{"docs":[{"error":{"error":"internal_fabric_error","reason":"timeout"}}]}]}`)
+					case isRequested(parent): // Unlike the fixture's source, CouchDB keeps that body.
+						fmt.Fprintf(w, `{"results":[{"docs":[{"ok":{"_id":"order","_rev":"%s","channels":["crew"]}}]}]}`, parent)
+					default:
+						return false
+					}
+					return true
+				})
+				if failureCount := f.replicate().WriteFailures; (failureCount > 0) != isDown {
+					t.Errorf("WriteFailures = %d with isDown = %v", failureCount, isDown)
+				}
+			}
+			require.NoError(t, f.target.View("order", func(d *store.Document) error {
+				if channels := d.State.CurrentChannels(); !slices.Equal(channels, []string{"crew"}) {
+					t.Errorf("the deleted order has the channels %q, expected [crew]", channels)
+				}
+				return nil
+			}))
+		})
+	}
 }

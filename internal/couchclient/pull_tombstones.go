@@ -109,10 +109,12 @@ func (p *puller) includesAllLiveLeaves(id string, paths [][]revtree.RevisionID, 
 
 // copyDeletedChannels reads the parents of the tombstones that have created a document without channels, and writes them with only
 // their channels. The readers of those then get the deletion. The source has a parent's body until it is compacted.
-func (p *puller) copyDeletedChannels(ctx context.Context, changes []change) error {
+// If the source fails to read a parent, its tombstone counts as a failure, so that the next session repeats this.
+func (p *puller) copyDeletedChannels(ctx context.Context, source page, result *pageResult) error {
 	var parents []revisionReference
-	for _, entry := range changes {
-		if !entry.isDeleted {
+	tombstones := map[string]string{}
+	for _, entry := range source.changes {
+		if !entry.isDeleted && !source.retry {
 			continue
 		}
 		// The page has already reported a document that is absent or unreadable here.
@@ -120,6 +122,7 @@ func (p *puller) copyDeletedChannels(ctx context.Context, changes []change) erro
 			if d.State.IsCopiedDeletion() && len(d.State.CurrentChannels()) == 0 {
 				if path := d.State.Path(d.State.Winner().ID); len(path) > 1 {
 					parents = append(parents, revisionReference{entry.id, path[1].String()})
+					tombstones[entry.id] = path[0].String()
 				}
 			}
 			return nil
@@ -129,9 +132,11 @@ func (p *puller) copyDeletedChannels(ctx context.Context, changes []change) erro
 		return nil
 	}
 	var edits []store.Edit
-	err := p.remote.streamBulkGet(ctx, url.Values{}, parents, func(reference revisionReference, data jsontext.Value, _ remote.StatusError) error {
+	err := p.remote.streamBulkGet(ctx, url.Values{}, parents, func(reference revisionReference, data jsontext.Value, cause remote.StatusError) error {
 		if parent, err := document.Parse(data); err == nil && parent.Revision.String() == reference.Revision && len(parent.Channels) > 0 {
 			edits = append(edits, store.Edit{ID: reference.ID, Path: []revtree.RevisionID{parent.Revision}, Body: parent.Body, Channels: parent.Channels})
+		} else if cause.StatusCode != 0 || cause.Kind == shardErrorKind {
+			result.addFailure(reference.ID, tombstones[reference.ID], errors.New("the source cannot supply the deleted revision's channels: "+cause.Kind+": "+cause.Reason))
 		}
 		return nil
 	})

@@ -95,7 +95,7 @@ func (w *feedWitness) findMissingRevisions(ctx context.Context, listed map[strin
 		if data == nil && cause.Kind == "not_found" {
 			missing[reference.ID] = append(missing[reference.ID], reference.Revision)
 		}
-		return nil
+		return checkOutage(cause)
 	})
 }
 
@@ -111,7 +111,7 @@ func (w *feedWitness) removePrunedRevisions(ctx context.Context, listed, missing
 	if len(references) == 0 {
 		return nil
 	}
-	return w.remote.fetchRevisions(ctx, references, func(reference revisionReference, data jsontext.Value, _ remote.StatusError) error {
+	return w.remote.fetchRevisions(ctx, references, func(reference revisionReference, data jsontext.Value, cause remote.StatusError) error {
 		// Without a readable history, the revisions still count as missing.
 		if leaf, err := document.Parse(data); err == nil && len(leaf.Path) > 0 {
 			missing[reference.ID] = slices.DeleteFunc(missing[reference.ID], func(text string) bool {
@@ -122,6 +122,6 @@ func (w *feedWitness) removePrunedRevisions(ctx context.Context, listed, missing
 				delete(missing, reference.ID)
 			}
 		}
-		return nil
+		return checkOutage(cause)
 	})
 }

@@ -74,10 +74,33 @@ func isContentRefusal(err error) bool {
 	return status == http.StatusBadRequest || status == http.StatusRequestEntityTooLarge
 }
 
-// mayConcernOneRevision reports whether err, of a write, can come from a validation function or a proxy that filters content.
-func mayConcernOneRevision(err error) bool {
+// mayBeFiltered reports whether err can come from a proxy that filters content.
+func mayBeFiltered(err error) bool {
 	status := remote.GetStatusCode(err)
-	return status == http.StatusInternalServerError || status == http.StatusForbidden || status == http.StatusNotAcceptable
+	return status == http.StatusForbidden || status == http.StatusNotAcceptable
+}
+
+// mayConcernOneRevision reports whether err can come from such a proxy, or from the server's handling of one body, as in a validation function.
+func mayConcernOneRevision(err error) bool {
+	return mayBeFiltered(err) || remote.GetStatusCode(err) == http.StatusInternalServerError
+}
+
+// sendBulkRequest calls send for a request with itemCount items. isItemFailure tells that isCandidate accepts err,
+// and that the same request without items succeeds. A request with one item must fail twice.
+func sendBulkRequest(itemCount int, isCandidate func(error) bool, send, sendEmpty func() error) (isItemFailure bool, err error) {
+	if err = send(); !isCandidate(err) {
+		return false, err
+	}
+	if emptyError := sendEmpty(); emptyError != nil {
+		if isTransient(emptyError) {
+			err = emptyError
+		}
+		return false, err
+	}
+	if itemCount == 1 {
+		err = send()
+	}
+	return isCandidate(err), err
 }
 
 // isDenial reports whether the server does not offer a request, or not to this credential.
@@ -105,17 +128,12 @@ func (p *pusher) sendBulk(ctx context.Context, revisions []*outgoingRevision, re
 		Reason any `json:"reason"`
 	}
 	specification := request{method: http.MethodPost, path: "/_bulk_docs", needsQuorum: true}
-	err := p.remote.exchangeJSON(ctx, specification.withJSON(body), nil, &rows)
-	if mayConcernOneRevision(err) {
-		// No revision is the cause if an empty request fails too.
-		if err := p.remote.exchangeJSON(ctx, specification.withJSON([]byte(`{"new_edits":false,"docs":[]}`)), nil, &rows); err != nil {
-			return err
-		}
-		if len(revisions) == 1 {
-			err = p.remote.exchangeJSON(ctx, specification.withJSON(body), nil, &rows)
-		}
-	}
-	switch isRefused := isContentRefusal(err) || mayConcernOneRevision(err); {
+	isItemFailure, err := sendBulkRequest(len(revisions), mayConcernOneRevision, func() error {
+		return p.remote.exchangeJSON(ctx, specification.withJSON(body), nil, &rows)
+	}, func() error {
+		return p.remote.exchangeJSON(ctx, specification.withJSON([]byte(`{"new_edits":false,"docs":[]}`)), nil, &rows)
+	})
+	switch isRefused := isItemFailure || isContentRefusal(err); {
 	case isRefused && len(revisions) == 1:
 		result.addFailure(revisions[0].id, revisions[0].leaf.ID.String(), err)
 		return nil

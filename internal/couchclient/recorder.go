@@ -20,8 +20,10 @@ type recorder struct {
 	overflowed bool
 	// lowestFreeBytes belongs to hasSpaceForRetry.
 	lowestFreeBytes uint64
-	// retryTime is zero until the session has reached the end of the feed.
+	// retryTime is zero until the session has passed a page of the feed.
 	startTime, retryTime time.Time
+	// hasReachedEnd is set once the session has reached the end of the feed.
+	hasReachedEnd bool
 }
 
 // errRetryDue ends a continuous session, because the next one begins with the failed revisions.
@@ -30,8 +32,10 @@ var errRetryDue = errors.New("restarting to retry the failed revisions")
 // retryDelayFactor keeps retries a small share of the work, also where each session reads the whole feed.
 const retryDelayFactor = 10
 
+// isRetryDue waits for the end of the feed if the next session would not resume at this one's position.
 func (r *recorder) isRetryDue() bool {
-	return r.Continuous && (len(r.statistics.Failures) > 0 || r.overflowed) && !r.retryTime.IsZero() && !time.Now().Before(r.retryTime)
+	return r.Continuous && (len(r.statistics.Failures) > 0 || r.overflowed) && !r.retryTime.IsZero() && !time.Now().Before(r.retryTime) &&
+		(r.hasReachedEnd || !r.overflowed && !r.isDisabled())
 }
 
 func (r *recorder) recordResults(ctx context.Context, results <-chan *pageResult) error {
@@ -94,14 +98,16 @@ func (r *recorder) addResult(result *pageResult) {
 	for _, failure := range result.failures {
 		r.Logger.Warn("revision was not replicated", "id", failure.ID, "revision", failure.Revision, "reason", failure.Reason)
 	}
+	isFirstEnd := result.last && !r.hasReachedEnd
+	if isFirstEnd || r.retryTime.IsZero() && result.end != r.through {
+		r.retryTime = time.Now().Add(min(max(idleVerifyInterval, retryDelayFactor*time.Since(r.startTime)), time.Hour))
+	}
+	r.hasReachedEnd = r.hasReachedEnd || result.last
 	r.overflowed = r.overflowed || len(statistics.Failures)+len(result.failures) > maxFailureCount
 	if !r.overflowed {
 		statistics.Failures = append(statistics.Failures, result.failures...)
 		r.dirty = r.dirty || r.through != result.end
 		r.through, statistics.LastSequence = result.end, result.end.Sequence
-	}
-	if result.last && r.retryTime.IsZero() {
-		r.retryTime = time.Now().Add(min(max(idleVerifyInterval, retryDelayFactor*time.Since(r.startTime)), time.Hour))
 	}
 	if r.dirty || result.last {
 		statistics.LastError = ""

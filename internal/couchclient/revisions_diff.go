@@ -28,9 +28,15 @@ func (r *remoteDatabase) addDifferences(ctx context.Context, offered map[string]
 		input[id] = offered[id]
 	}
 	var output map[string]revisionsDifference
-	err := r.exchangeJSON(ctx, request{method: http.MethodPost, path: "/_revs_diff"}, input, &output)
+	specification := request{method: http.MethodPost, path: "/_revs_diff"}
+	// A 500 may be the outage of a shard, during which the checks for a rollback must not pass.
+	isItemFailure, err := sendBulkRequest(len(ids), mayBeFiltered, func() error {
+		return r.exchangeJSON(ctx, specification, input, &output)
+	}, func() error {
+		return r.exchangeJSON(ctx, specification, struct{}{}, &struct{}{})
+	})
 	switch {
-	case !isContentRefusal(err) || len(ids) == 0:
+	case !isItemFailure && !isContentRefusal(err) || len(ids) == 0:
 		maps.Copy(differences, output)
 		return err
 	case len(ids) == 1:
