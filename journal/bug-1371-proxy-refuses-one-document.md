@@ -8,7 +8,6 @@
 
 **Fix.** 403 and 406 count as 500 does: if an empty `_bulk_docs` succeeds, bisection finds the revision, which is set aside. Otherwise the call fails as before.
 
-**Not changed.** A 500 for a whole `_bulk_get` or `_revs_diff`, or a 403 for a `_revs_diff`, still ends the call with that error. Only a proxy written for it gave those for one document.
-The checks for a rollback use the same requests, and would pass during an outage if such an error counted as one revision's.
+**Not changed.** `_bulk_get` and `_revs_diff`, which became [bug 1630](bug-1630-proxy-refuses-one-id.md).
 
 **Test.** `TestPushIsolatesARevisionThatAProxyRefuses`.
