@@ -6,7 +6,7 @@
 
 **Cause.** `copyDeletedChannels` considered only the feed's deleted rows, and a retry has no row. It also took every error for a compacted parent.
 
-**Fix.** It considers each retried document. If a shard or the request fails, the tombstone counts as a failure, so the next session reads the parent again.
+**Fix.** It considers each retried document. If a shard or the request fails, the document counts as a failure and gets no channel, so the next session reads the parent again.
 
 **Cost.** A parent whose body is damaged is listed in `set_aside` until CouchDB has compacted it, or a device has pushed its channels.
 

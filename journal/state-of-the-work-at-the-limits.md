@@ -39,9 +39,6 @@ A tester model found `hasUnauthorizedForward` broader than that: the disk may be
 [leads-of-operations.md](leads-of-operations.md#the-last-test) has those about the operator's tools.
 
 - Bug 1470 probably remains if only the lagging copy has the dormant move.
-- A proxy's 500 for one document in `_bulk_get` or `_revs_diff`, or its 403 in `_revs_diff`, still ends a `_replicate`.
-- A pull of a feed page with 1.55 million leaves peaks at 2 GiB.
-- A continuous `_replicate` whose feed never reaches its end may never retry what it has set aside.
 - `_diff?merged=true` took 3.2 s for 2,000 leaves, against 0.2 s without that parameter.
 - A few large unindexed queries may hold the budget that all large requests share.
 - After a crash on short connections, the first sync can repeat an obsolete "paused" reason.

@@ -9,8 +9,11 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/go-json-experiment/json"
+
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -96,18 +99,13 @@ func TestCopiedDeletionGetsItsChannelsAfterAnOutage(t *testing.T) {
 			}
 			for _, isDown := range []bool{true, false} {
 				f.setInterceptor(func(w http.ResponseWriter, r *http.Request, _ http.Handler) bool {
-					isRequested := func(revision revtree.RevisionID) bool {
-						return strings.HasSuffix(r.URL.Path, "/_bulk_get") && bytes.Contains(readRequestBody(r), []byte(revision.String()))
-					}
 					switch {
-					case isDown && isRequested(unreadable) && test.failsWholeRequest:
+					case !isDown || !strings.HasSuffix(r.URL.Path, "/_bulk_get") || !bytes.Contains(readRequestBody(r), []byte(unreadable.String())):
+						return answerWithCrewRevision(w, r, parent)
+					case test.failsWholeRequest:
 						w.WriteHeader(http.StatusInternalServerError)
-					case isDown && isRequested(unreadable):
-						fmt.Fprint(w, `{"results":[{"docs":[{"error":{"error":"internal_fabric_error","reason":"timeout"}}]}]}`)
-					case isRequested(parent): // Unlike the fixture's source, CouchDB keeps that body.
-						fmt.Fprintf(w, `{"results":[{"docs":[{"ok":{"_id":"order","_rev":"%s","channels":["crew"]}}]}]}`, parent)
 					default:
-						return false
+						fmt.Fprint(w, `{"results":[{"docs":[{"error":{"error":"internal_fabric_error","reason":"timeout"}}]}]}`)
 					}
 					return true
 				})
@@ -115,12 +113,68 @@ func TestCopiedDeletionGetsItsChannelsAfterAnOutage(t *testing.T) {
 					t.Errorf("WriteFailures = %d with isDown = %v", failureCount, isDown)
 				}
 			}
-			require.NoError(t, f.target.View("order", func(d *store.Document) error {
-				if channels := d.State.CurrentChannels(); !slices.Equal(channels, []string{"crew"}) {
-					t.Errorf("the deleted order has the channels %q, expected [crew]", channels)
-				}
-				return nil
-			}))
+			requireCrewChannel(t, f.target)
 		})
 	}
+}
+
+func requireCrewChannel(t *testing.T, handle *store.Handle) {
+	t.Helper()
+	require.NoError(t, handle.View("order", func(d *store.Document) error {
+		if channels := d.State.CurrentChannels(); !slices.Equal(channels, []string{"crew"}) {
+			t.Errorf("the deleted order has the channels %q, expected [crew]", channels)
+		}
+		return nil
+	}))
+}
+
+// answerWithCrewRevision answers a _bulk_get that names revision, as if only that had a body. Unlike the fixture's source, CouchDB keeps superseded bodies.
+func answerWithCrewRevision(w http.ResponseWriter, r *http.Request, revision revtree.RevisionID) bool {
+	var input struct {
+		References []struct {
+			Revision string `json:"rev"`
+		} `json:"docs"`
+	}
+	if body := readRequestBody(r); !strings.HasSuffix(r.URL.Path, "/_bulk_get") || !bytes.Contains(body, []byte(revision.String())) || json.Unmarshal(body, &input) != nil {
+		return false
+	}
+	var results []string
+	for _, reference := range input.References {
+		item := `{"error":{"error":"not_found","reason":"missing"}}`
+		if reference.Revision == revision.String() {
+			item = fmt.Sprintf(`{"ok":{"_id":"order","_rev":"%s","channels":["crew"]}}`, revision)
+		}
+		results = append(results, `{"docs":[`+item+`]}`)
+	}
+	fmt.Fprintf(w, `{"results":[%s]}`, strings.Join(results, ","))
+	return true
+}
+
+// copyResolvedAndDeletedOrder pulls an order whose winner is the tombstone of a resolution. The source has compacted that one's parent.
+func copyResolvedAndDeletedOrder(f *fixture, deletion store.Edit) {
+	live := store.Edit{ID: "order", Body: []byte(`{"channels":["crew"]}`), Channels: []string{"crew"}}
+	root := writeEdits(f.t, f.source, live)
+	live.Parent = root
+	kept := writeEdits(f.t, f.source, live)
+	path := []revtree.RevisionID{revtree.NewHashedRevisionID(4, [16]byte{4}), revtree.NewHashedRevisionID(3, [16]byte{3}), revtree.NewHashedRevisionID(2, [16]byte{2}), root}
+	deletion.ID, deletion.Parent, deletion.Deleted = "order", kept, true
+	writeEdits(f.t, f.source, deletion, store.Edit{ID: "order", Path: path, Deleted: true})
+	f.setInterceptor(func(w http.ResponseWriter, r *http.Request, _ http.Handler) bool {
+		return answerWithCrewRevision(w, r, kept)
+	})
+	f.replicate()
+}
+
+// Bug 1633.
+func TestCopiedDeletionGetsTheChannelsOfALosingTombstonesParent(t *testing.T) {
+	f := newFixture(t, false)
+	copyResolvedAndDeletedOrder(f, store.Edit{})
+	requireCrewChannel(t, f.target)
+}
+
+func TestCopiedDeletionGetsTheChannelsOfALosingTombstone(t *testing.T) {
+	knownbug.ExpectFailure(t, 1634, "the deleted order has the channels []")
+	f := newFixture(t, false)
+	copyResolvedAndDeletedOrder(f, store.Edit{Body: []byte(`{"channels":["crew"]}`), Channels: []string{"crew"}})
+	requireCrewChannel(t, f.target)
 }

@@ -109,20 +109,24 @@ func (p *puller) includesAllLiveLeaves(id string, paths [][]revtree.RevisionID, 
 
 // copyDeletedChannels reads the parents of the tombstones that have created a document without channels, and writes them with only
 // their channels. The readers of those then get the deletion. The source has a parent's body until it is compacted.
-// If the source fails to read a parent, its tombstone counts as a failure, so that the next session repeats this.
+// Any tombstone may be the deletion, because that of an earlier resolution can be the winner.
+// If the source fails to read a parent, the document counts as a failure and stays without channels, so that the next session repeats this.
 func (p *puller) copyDeletedChannels(ctx context.Context, source page, result *pageResult) error {
 	var parents []revisionReference
-	tombstones := map[string]string{}
+	winners := map[string]string{}
 	for _, entry := range source.changes {
-		if !entry.isDeleted && !source.retry {
+		if !entry.isDeleted && !source.retry || winners[entry.id] != "" {
 			continue
 		}
 		// The page has already reported a document that is absent or unreadable here.
 		_ = p.local.View(entry.id, func(d *store.Document) error {
-			if d.State.IsCopiedDeletion() && len(d.State.CurrentChannels()) == 0 {
-				if path := d.State.Path(d.State.Winner().ID); len(path) > 1 {
+			if !d.State.IsCopiedDeletion() || len(d.State.CurrentChannels()) > 0 {
+				return nil
+			}
+			winners[entry.id] = d.State.Winner().ID.String()
+			for _, leaf := range d.State.Leaves() {
+				if path := d.State.Path(leaf.ID); len(path) > 1 {
 					parents = append(parents, revisionReference{entry.id, path[1].String()})
-					tombstones[entry.id] = path[0].String()
 				}
 			}
 			return nil
@@ -132,15 +136,19 @@ func (p *puller) copyDeletedChannels(ctx context.Context, source page, result *p
 		return nil
 	}
 	var edits []store.Edit
+	channelsByID, hasFailed := map[string][]string{}, map[string]bool{}
 	err := p.remote.streamBulkGet(ctx, url.Values{}, parents, func(reference revisionReference, data jsontext.Value, cause remote.StatusError) error {
-		if parent, err := document.Parse(data); err == nil && parent.Revision.String() == reference.Revision && len(parent.Channels) > 0 {
-			edits = append(edits, store.Edit{ID: reference.ID, Path: []revtree.RevisionID{parent.Revision}, Body: parent.Body, Channels: parent.Channels})
-		} else if cause.StatusCode != 0 || cause.Kind == shardErrorKind {
-			result.addFailure(reference.ID, tombstones[reference.ID], errors.New("the source cannot supply the deleted revision's channels: "+cause.Kind+": "+cause.Reason))
+		id := reference.ID
+		if parent, err := document.Parse(data); err == nil && parent.Revision.String() == reference.Revision && len(revtree.SubtractChannels(parent.Channels, channelsByID[id])) > 0 {
+			channelsByID[id] = revtree.UnionChannels(channelsByID[id], parent.Channels)
+			edits = append(edits, store.Edit{ID: id, Path: []revtree.RevisionID{parent.Revision}, Body: parent.Body, Channels: parent.Channels})
+		} else if (cause.StatusCode != 0 || cause.Kind == shardErrorKind) && !hasFailed[id] {
+			hasFailed[id] = true
+			result.addFailure(id, winners[id], errors.New("the source cannot supply the deleted revision's channels: "+cause.Kind+": "+cause.Reason))
 		}
 		return nil
 	})
-	if err == nil && len(edits) > 0 {
+	if edits = slices.DeleteFunc(edits, func(edit store.Edit) bool { return hasFailed[edit.ID] }); err == nil && len(edits) > 0 {
 		_, err = p.local.Write(edits)
 	}
 	return err
