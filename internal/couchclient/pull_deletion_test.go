@@ -122,7 +122,7 @@ func requireCrewChannel(t *testing.T, handle *store.Handle) {
 	t.Helper()
 	require.NoError(t, handle.View("order", func(d *store.Document) error {
 		if channels := d.State.CurrentChannels(); !slices.Equal(channels, []string{"crew"}) {
-			t.Errorf("the deleted order has the channels %q, expected [crew]", channels)
+			t.Errorf("the order has the channels %q, expected [crew]", channels)
 		}
 		return nil
 	}))
@@ -173,8 +173,44 @@ func TestCopiedDeletionGetsTheChannelsOfALosingTombstonesParent(t *testing.T) {
 }
 
 func TestCopiedDeletionGetsTheChannelsOfALosingTombstone(t *testing.T) {
-	knownbug.ExpectFailure(t, 1634, "the deleted order has the channels []")
+	knownbug.ExpectFailure(t, 1634, "the order has the channels []")
 	f := newFixture(t, false)
 	copyResolvedAndDeletedOrder(f, store.Edit{Body: []byte(`{"channels":["crew"]}`), Channels: []string{"crew"}})
 	requireCrewChannel(t, f.target)
+}
+
+// newChannelEdit returns a revision of the order in channel.
+func newChannelEdit(parent revtree.RevisionID, channel string) store.Edit {
+	return store.Edit{ID: "order", Parent: parent, Body: fmt.Appendf(nil, `{"channels":[%q]}`, channel), Channels: []string{channel}}
+}
+
+func TestCopiedReassignmentHoldsBesideAFormerCrewsLosingEdit(t *testing.T) {
+	knownbug.ExpectFailure(t, 1635, `the order has the channels ["former"]`)
+	f := newFixture(t, false)
+	root := writeEdits(t, f.source, newChannelEdit(revtree.RevisionID{}, "former"))
+	moved := writeEdits(t, f.source, newChannelEdit(root, "crew"))
+	loser := newChannelEdit(revtree.RevisionID{}, "former")
+	loser.Path = []revtree.RevisionID{revtree.NewHashedRevisionID(2, [16]byte{2}), root}
+	writeEdits(t, f.source, newChannelEdit(moved, "crew"), loser)
+	f.replicate()
+	requireCrewChannel(t, f.target)
+}
+
+func TestDeletionThatFollowsAnUncopiedReassignmentReachesTheLastCrew(t *testing.T) {
+	knownbug.ExpectFailure(t, 1636, "the last crew cannot read the deletion")
+	f := newFixture(t, false)
+	root := writeEdits(t, f.source, newChannelEdit(revtree.RevisionID{}, "former"))
+	f.replicate()
+	moved := writeEdits(t, f.source, newChannelEdit(root, "crew"))
+	writeEdits(t, f.source, store.Edit{ID: "order", Parent: moved, Deleted: true})
+	f.setInterceptor(func(w http.ResponseWriter, r *http.Request, _ http.Handler) bool {
+		return answerWithCrewRevision(w, r, moved)
+	})
+	f.replicate()
+	require.NoError(t, f.target.View("order", func(d *store.Document) error {
+		if channels := d.State.CurrentChannels(); !slices.Contains(channels, "crew") {
+			t.Errorf("the last crew cannot read the deletion: its channels are %q", channels)
+		}
+		return nil
+	}))
 }
