@@ -60,7 +60,7 @@ They and 5,000 seeds of the default configuration also had these failures, which
 
 | Seed | Configuration | Symptom | Cause |
 |---|---|---|---|
-| 21947 | The search | A move of 0.4.0 that passes two depots stays in the quarantine without a cause | The checker. The depot may not write the move's channel, and the tablet that may has lost its disk, so the quarantine is right. `hasUnauthorizedForward` now accepts only that combination |
+| 21947 | The search | A move of 0.4.0 that passes two depots stays in the quarantine without a cause | The checker. The depot may not write the move's channel, and the tablet that may has lost its disk, so the quarantine is right. `isUnauthorizedForward` now accepts only that combination |
 | 22171 | The search | A tablet syncs without end, and never reports that it has caught up | [Bug 1471](bug-1471-endless-reconnects-past-a-partial-depot.md) |
 | 813001680 | Default | Two depots keep a provisional creation that the hub has made final | [Bug 1470](bug-1470-lagging-depot-replaces-a-final-creation.md) |
 | 813000343 | Default | An on-demand tablet stays above its budget | The checker. A hidden document with a quarantined record shares the file, and is [exempt from drops and evictions](../docs/dropping.md#current-reports). The check exempted only visible ones |

@@ -33,6 +33,8 @@ The tests that were new at 314a656e passed 25 times each under load, and those o
 A developer model that did not write them read three changes of the simulation's checker, for the seeds 812000369, 813000343 and 21947. Each adds an exemption:
 one second of a disk stall at a clock jump, files that a quarantined hidden document shares, and a quarantine whose only authorized sender has lost its disk. None exempts a loss or a leak.
 A tester model found `hasUnauthorizedForward` broader than that: the disk may be lost before the move, and the depot need only have held it. It could hide a wrong quarantine.
+`isUnauthorizedForward` has replaced it. It judges each record by itself: that must hold the move, the tablet's lost disk must have shown the move, and the depot must be among the record's senders.
+Seed 21947 was not run again, because its configuration is not in the history.
 
 ## Leads without a bug number
 

@@ -99,12 +99,7 @@ func (p *process) checkSalvage(before, after repairOutcome) {
 			f.reportFailure(p.name, "%s: silent loss: check found a problem: %v, alarm: %v, MayBeDamaged: %v", d.ID, after.hasProblems, after.mayHaveLostData, after.mayBeDamaged[d])
 		}
 	}
-	f.withLock(func() {
-		p.replica.history, p.hasLostDisk = newDiskHistory(shown), true
-		if p.role != node.RoleTablet {
-			f.lostServerDiskCount++
-		}
-	})
+	f.withLock(func() { p.replaceHistory(shown) })
 }
 
 // A repairOutcome is what store.Check and store.Repair make of a disk.

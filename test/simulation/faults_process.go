@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/portmere/coppice/internal/blob"
-	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/simulation/model"
 )
@@ -242,10 +241,8 @@ func (p *process) replaceDisk(cause string, replacement snapshot, random *rand.R
 			}
 		}
 		p.fleet.withLock(func() {
-			p.image, p.replica.history, p.hasLostDisk = image, newDiskHistory(replacement.shown), true
-			if p.role != node.RoleTablet {
-				p.fleet.lostServerDiskCount++
-			}
+			p.image = image
+			p.replaceHistory(replacement.shown)
 		})
 	})
 }

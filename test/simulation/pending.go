@@ -172,18 +172,22 @@ func (f *fleet) mayBeRefused(d *document) bool {
 		return r.isRestricted && len(r.everHeld[d.index]) > 0 && (hasLostGrant || f.configuration.HasUnlistedForwarders && r.role == node.RoleDepot || !d.IsNative())
 	}
 	return f.lostServerDiskCount > 0 || f.mayHaveDistinctCreations(d) || d.hasUngrantedWrite() || d.hasAmbiguousLegacyMove() ||
-		slices.ContainsFunc(f.replicas, mayHaveForeignState) || f.hasUnauthorizedForward(d)
+		slices.ContainsFunc(f.replicas, mayHaveForeignState)
 }
 
-// hasUnauthorizedForward reports whether a depot has held a move of d into a channel that it may not write, and the
-// tablet that wrote the move has lost its disk. No remaining sender then has the grant for that move.
-func (f *fleet) hasUnauthorizedForward(d *document) bool {
-	hasLostDisk := func(author *replica) bool { return author.role == node.RoleTablet && author.hasLostDisk }
+// isUnauthorizedForward reports whether record has a move of d, whose author is a tablet that has since lost it with its disk,
+// and whether a depot among its senders may not write the channels of that move. No remaining sender then has the grant for it.
+func (f *fleet) isUnauthorizedForward(d *document, record pendingRecord) bool {
 	return slices.ContainsFunc(d.Revisions, func(move *model.Revision) bool {
-		return move.Parent != nil && move.SetsChannels() && slices.ContainsFunc(d.authors[move], hasLostDisk) &&
-			slices.ContainsFunc(f.listReplicas(node.RoleDepot), func(depot *replica) bool {
-				return depot.isWriteRestricted && depot.mayLackGrant(move.Channels) && depot.everHeld[d.index].Covers(move)
-			})
+		hasLostMove := func(author *replica) bool {
+			return author.role == node.RoleTablet && author.lostRevisions[d].Covers(move)
+		}
+		isUnauthorizedDepot := func(sender store.PendingSender) bool {
+			depot := f.findReplica(sender.Name)
+			return depot.role == node.RoleDepot && depot.isWriteRestricted && depot.mayLackGrant(move.Channels)
+		}
+		return move.Parent != nil && move.SetsChannels() && record.leaves.Covers(move) &&
+			slices.ContainsFunc(d.authors[move], hasLostMove) && slices.ContainsFunc(record.Senders, isUnauthorizedDepot)
 	})
 }
 
@@ -203,7 +207,8 @@ func (f *fleet) checkQuarantine(d *document, state fleetState) error {
 	for _, hub := range f.listReplicas(node.RoleHub) {
 		o := state[hub][d.index]
 		if len(o.listOpenRecords()) > 0 {
-			if f.counters["checked quarantine"]++; !f.mayBeRefused(d) {
+			lacksCause := func(record pendingRecord) bool { return !f.isUnauthorizedForward(d, record) }
+			if f.counters["checked quarantine"]++; !f.mayBeRefused(d) && slices.ContainsFunc(o.listOpenRecords(), lacksCause) {
 				return fmt.Errorf("%s: %s has quarantined %v without a cause", d.ID, hub.name, o.pendingRecords)
 			}
 		}

@@ -48,6 +48,8 @@ type replica struct {
 	// everHeld holds, per document, what any of the replica's disks has shown.
 	everHeld    []model.Frontier
 	hasLostDisk bool
+	// lostRevisions holds, per document, the leaves that a replaced disk had shown and that its replacement lacked.
+	lostRevisions map[*document]model.Frontier
 	// hasAdHocTabletSender is set once a tablet, which lacks the ids that it has skipped, may have sent it states.
 	hasAdHocTabletSender bool
 	snapshots            []snapshot
@@ -83,6 +85,20 @@ type diskHistory struct {
 	// shownAncestors are the revisions that the disk has shown on the path of a leaf.
 	shownAncestors map[*model.Revision]bool
 	feed           feedConsumer
+}
+
+// replaceHistory follows the loss of data, after which the disk has only shown. The caller holds the fleet's lock.
+func (r *replica) replaceHistory(shown []model.Frontier) {
+	if r.lostRevisions == nil {
+		r.lostRevisions = map[*document]model.Frontier{}
+	}
+	for _, d := range r.fleet.documents {
+		r.lostRevisions[d] = r.lostRevisions[d].Union(shown[d.index].ListUncovered(r.history.shown[d.index]))
+	}
+	r.history, r.hasLostDisk = newDiskHistory(shown), true
+	if r.role != node.RoleTablet {
+		r.fleet.lostServerDiskCount++
+	}
 }
 
 func newDiskHistory(shown []model.Frontier) *diskHistory {
