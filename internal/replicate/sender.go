@@ -228,7 +228,8 @@ func (s *sender) advanceClient() (advanced bool, err error) {
 		}
 		return true, s.connection.writeMessage(&protocol.Heartbeat{IntervalSeconds: uint64(interval / time.Second)})
 	}
-	s.feed.scanNeeded = s.local.Sends && s.local.Receives && !s.options.isOvertaken()
+	// A record is no later change: it may have taken the place of a state that this session has offered.
+	s.feed.scanNeeded = s.local.Sends && s.local.Receives && (!s.options.isOvertaken() || s.database.HasPendingRecordAfter(s.feed.endSequence))
 	return true, nil
 }
 

@@ -21,6 +21,8 @@ type pendingIndex struct {
 	count atomic.Int64
 	// displacementCount counts the calls of displaceStoredState in progress.
 	displacementCount atomic.Int64
+	// highestSequence is the highest that an entry has had. It is written under the mutex.
+	highestSequence atomic.Uint64
 
 	mutex                sync.Mutex
 	byID                 map[string]*pendingEntry
@@ -67,8 +69,14 @@ func (x *pendingIndex) setEntry(id string, entry *pendingEntry) {
 		x.byID[entry.ID] = entry
 		x.byDocument.addEntry(entry.DocumentID, entry)
 		x.bySender.addEntry(entry.GetLastSender(), entry)
+		x.highestSequence.Store(max(x.highestSequence.Load(), entry.sequence))
 	}
 	x.count.Store(int64(len(x.byID)))
+}
+
+// HasPendingRecordAfter reports whether a pending record has been stored at a higher sequence.
+func (d *Database) HasPendingRecordAfter(sequence uint64) bool {
+	return d.pending.highestSequence.Load() > sequence
 }
 
 // updateEntry calls update under the mutex, if id has an entry.
