@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -31,5 +32,33 @@ func TestOnDemandTabletCarriesTheContentOfARefusedCreation(t *testing.T) {
 		if wasAbsentAtTimeout {
 			t.Error("the search of hub-1 timed out although a connected depot has the content")
 		}
+	})
+}
+
+// Bug 1691. The reader of another creation supplies the content, which proves nothing for the sender of the push.
+func TestSearchEndsForASenderThatMayNotReadTheSuppliedContent(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		hub := f.add("hub", node.RoleHub, node.Link{})
+		photo := hub.attachPhoto("a")
+		f.setGrant("tablet", crewChannels, crewChannels)
+		tablet := f.add("tablet", node.RoleTablet, node.Link{Upstreams: buildURLs("hub"), Channels: crewChannels, OnDemand: true, Token: "tablet"})
+		holder := f.addSubscriber("holder", node.RoleTablet, "hub", []string{"other"}, []string{"other"})
+		waitUntilQuiescent()
+		tablet.SetOnline(false)
+		holder.SetOnline(false)
+		tablet.edit("a", "crew", photo)
+		_, release, err := holder.getDatabase().PutBlob(bytes.NewReader(generateOnDemandPhoto("a")))
+		require.NoError(t, err)
+		holder.edit("a", "other", photo)
+		release()
+
+		hub.stop()
+		hub = f.add("hub", node.RoleHub, node.Link{})
+		holder.reconnect()
+		tablet.reconnect()
+		if records := hub.getDatabase().ListPendingRecords(); len(records) != 1 || records[0].GetLastSender() != "tablet" {
+			t.Fatalf("the hub has the records %v, expected the push of the tablet, which has deferred %v", records, tablet.getStatus().Deferred)
+		}
+		hub.requireFindingCount(0)
 	})
 }

@@ -168,11 +168,16 @@ func (h *Handle) SearchClientsForUpstream(id string, sha [32]byte) {
 // It returns ErrNotDownloaded, and asks the document's readers, until one of them has sent the content.
 func (d *Database) RelaySearch(sought SoughtAttachment) (*blob.Reader, error) {
 	defer d.blobs.Protect(sought.SHA256)()
-	if d.newRelayHandle(sought.ID).hasSentBlob(sought.SHA256) && !d.blobs.IsAbsent(sought.SHA256) {
+	if d.hasRelayedContent(sought) {
 		return d.openBlob(sought.SHA256)
 	}
 	_, err := d.searchClients(sought.ID, sought.getAttachment())
 	return nil, cmp.Or(err, ErrNotDownloaded)
+}
+
+// hasRelayedContent reports whether another node has sent the content for sought.ID, and the file is still here.
+func (d *Database) hasRelayedContent(sought SoughtAttachment) bool {
+	return d.newRelayHandle(sought.ID).hasSentBlob(sought.SHA256) && !d.blobs.IsAbsent(sought.SHA256)
 }
 
 // RecordSearchProgress restarts the SearchTimeout of sought.
@@ -195,13 +200,16 @@ func (h *Handle) WatchSoughtAttachments() (sought []SoughtAttachment, changed *n
 		}
 	}
 	table := &h.database.onDemand.searches
+	var searches []SoughtAttachment
 	table.mutex.Lock()
 	for key, entry := range table.entries {
 		if h.read.MeetsHistory(entry.channels) {
-			sought = append(sought, key)
+			searches = append(searches, key)
 		}
 	}
 	table.mutex.Unlock()
+	// The search of a sender that may not read the document must reach SearchTimeout. Each delivery of the content would restart it.
+	sought = append(sought, slices.DeleteFunc(searches, h.database.hasRelayedContent)...)
 	slices.SortFunc(sought, func(a, b SoughtAttachment) int {
 		return cmp.Or(strings.Compare(a.ID, b.ID), bytes.Compare(a.SHA256[:], b.SHA256[:]), cmp.Compare(a.Length, b.Length))
 	})
