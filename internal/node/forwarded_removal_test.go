@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/portmere/coppice/internal/node"
@@ -84,4 +85,57 @@ func checkRepeatedPushToAForeignDepot(t *testing.T, client store.Access) {
 		}
 		depot.requireBacklog(0, 0)
 	})
+}
+
+// Bug 1694. The only hub echoes the version vector of the depot's request, which must therefore name the forwarded edit too.
+func TestAuthorRemovesADocumentThatItsDepotRetains(t *testing.T) {
+	for _, test := range []struct{ isRetainedFirst, isBackedUp bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			runFleetTest(t, func(_ *testing.T, f *fleet) {
+				hub, depot, author := f.forwardEditOfForeignOrder(test.isRetainedFirst)
+				if test.isBackedUp {
+					hub.takeConfirmedBackup()
+					waitUntilQuiescent()
+				}
+				depot.requireHidden("order", !test.isBackedUp)
+				author.sync()
+				author.requireHidden("order", !test.isBackedUp)
+			})
+		})
+	}
+}
+
+// The have set of the depot covers the forwarded leaf, whose body it lacks.
+func TestDepotThatHasForwardedAnEditReceivesTheReturnedDocumentWhole(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		hub, depot, _ := f.forwardEditOfForeignOrder(true)
+		f.mutex.Lock()
+		f.grants["foreign"] = store.Access{Name: "foreign", Read: []string{"crew", "other"}, WriteAll: true, Tier: store.TierDepot}
+		f.mutex.Unlock()
+		depot.restartFrom(depot.disk, node.Link{Database: databaseName, Upstreams: buildURLs("hub-1"), Channels: []string{"crew", "other"}, Token: "foreign"})
+		waitUntilQuiescent()
+		if actual, expected := depot.listLeaves("order"), hub.listLeaves("order"); !slices.Equal(actual, expected) {
+			t.Errorf("the depot has the leaves %v, expected %v", actual, expected)
+		}
+		depot.requireBacklog(0, 0)
+	})
+}
+
+// forwardEditOfForeignOrder lets a depot and its tablet each create an order in a channel that the depot may not read.
+func (f *fleet) forwardEditOfForeignOrder(isRetainedFirst bool) (hub, depot, author *member) {
+	hub, depot = f.add("hub-1", node.RoleHub, node.Link{}), f.addForeignDepot()
+	author = f.addTablet("author", "other", "foreign")
+	author.sync()
+	if !isRetainedFirst {
+		f.setUnreachable("hub-1")
+		depot.reconnect()
+	}
+	depot.editRepeatedly("order", "crew", 2)
+	waitUntilQuiescent()
+	author.edit("order", "crew")
+	author.sync()
+	f.setUnreachable("")
+	depot.reconnect()
+	hub.requireGenerations("order", 2, 1)
+	return hub, depot, author
 }

@@ -312,6 +312,8 @@ func (q *requestQueue) requestByID(ctx context.Context, template pendingRequest,
 			haveSet = nil
 		} else if !comparisons[i].Held && previous.count == 0 && q.hasUpstreamPeer() {
 			haveSet = q.database.BuildForwardedHaveSet(id)
+		} else if comparisons[i].ForwardedHaveSet != nil && previous.count == 0 && q.hasUpstreamPeer() {
+			haveSet = comparisons[i].ForwardedHaveSet
 		} else if revtree.IsSketch(haveSet) && q.retries.needsLeafHaveSet(id) {
 			if err := q.schedule(ctx, func() (err error) {
 				haveSet, err = q.options.Handle.ReadLeafHaveSet(id)

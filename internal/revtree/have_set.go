@@ -51,6 +51,18 @@ func AppendLeafHaveSet(dst []byte, s *State) []byte {
 	return dst
 }
 
+// ExtendLeafHaveSet returns encodedHaveSet with added in its version vector, or nil unless it is a result of AppendLeafHaveSet.
+func ExtendLeafHaveSet(encodedHaveSet []byte, added VersionVector) []byte {
+	if len(encodedHaveSet) == 0 || encodedHaveSet[0] != haveSetLeaves {
+		return nil
+	}
+	versionVector, leaves, err := DecodeVersionVector(encodedHaveSet[1:])
+	if err != nil {
+		return nil
+	}
+	return append(AppendVersionVector([]byte{haveSetLeaves}, versionVector.Union(added)), leaves...)
+}
+
 // AppendStagedHaveSet appends a have set that describes what encodedHaveSet describes,
 // and also asks the sender to omit the bodies of the leaves that staged covers.
 func AppendStagedHaveSet(dst, encodedHaveSet []byte, staged VersionVector) []byte {

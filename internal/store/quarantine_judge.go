@@ -449,6 +449,24 @@ func (d *Database) BuildForwardedHaveSet(id string) []byte {
 	return nil
 }
 
+// findForwardedEdits returns the version vector that a depot adds to the have set of a hidden document which has never had one of
+// its channels. An upstream may only echo that have set, and the author of a forwarded edit needs a removal that covers it.
+func (d *Database) findForwardedEdits(id string, pointer *layout.Header) revtree.VersionVector {
+	if !pointer.IsHidden() || d.isTablet() || d.subscription.Load().MeetsHistory(pointer.Channels) {
+		return nil
+	}
+	// A backup deletes the record before the document is dropped. Unless the marker is pending, the hub has confirmed its version vector.
+	if marker := d.refetches.find(id); d.hasAcceptedRecord(id) || !marker.isPending && marker.retainedAt != 0 && marker.hubEpochID == d.GetHubEpochID() {
+		return marker.announced
+	}
+	return nil
+}
+
+// hasAcceptedRecord reports whether this node keeps a record of id that the hubs have accepted.
+func (d *Database) hasAcceptedRecord(id string) bool {
+	return slices.ContainsFunc(d.pending.listForDocument(id), func(entry pendingEntry) bool { return entry.isAccepted })
+}
+
 // NoteUpstreamRefusal takes an upstream's reason for refusing the document storageID. If that is a record whose
 // sender has been told that it is uploaded, it returns the sender's name.
 func (d *Database) NoteUpstreamRefusal(storageID, reason string, isDiscarded bool) (senderName string, _ error) {

@@ -61,6 +61,10 @@ func (t *transaction) applyRemoval(c *change, removal *Removal, origin uint64, r
 	}
 	c.markForRefetch(removal.VersionVector)
 	result.Changed = c.setHidden(c.isHidden || covers && isComplete, origin) || result.Changed
+	// The echo of a have set without the forwarded edits leaves the marker pending, for a request with OfferComparison.ForwardedHaveSet.
+	if covers && removal.Confirmed && t.omitsForwardedEdits(c, removal) {
+		return nil
+	}
 	if covers && removal.Confirmed {
 		// A client whose edit this node has only forwarded needs the removal again, perhaps in a channel that the state never had.
 		// So does one whose edit has taken another route. A backup that covers the former sequence may lack that edit.
@@ -77,6 +81,12 @@ func (t *transaction) applyRemoval(c *change, removal *Removal, origin uint64, r
 		t.database.refetches.unconfirmed.findQueue(c.id).add(c.id, origin)
 	}
 	return nil
+}
+
+// omitsForwardedEdits reports whether removal lacks an edit that the hubs have accepted from this node, and that the next request of c names.
+func (t *transaction) omitsForwardedEdits(c *change, removal *Removal) bool {
+	d := t.database
+	return !d.subscription.Load().MeetsHistory(c.previous.Channels) && d.hasAcceptedRecord(c.id) && !removal.VersionVector.Dominates(d.refetches.find(c.id).announced)
 }
 
 // updateStub records removal in an eviction marker or a corrupt record, for this node's clients. A document that

@@ -81,6 +81,9 @@ func (h *Handle) compareOffer(r *reader, offer Offer, pointer *layout.Header, li
 		*comparison = OfferComparison{Equal: true, Held: true}
 	default:
 		*comparison = OfferComparison{Held: true, HaveSet: haveSet}
+		if forwarded := h.database.findForwardedEdits(offer.ID, pointer); len(forwarded) > 0 {
+			comparison.ForwardedHaveSet = revtree.ExtendLeafHaveSet(haveSet, forwarded)
+		}
 	}
 	return nil
 }

@@ -213,6 +213,8 @@ type OfferComparison struct {
 	// HasGap is set with Equal if another server may have fingerprints that this one lacks.
 	HasGap  bool
 	HaveSet []byte
+	// ForwardedHaveSet, unless nil, is HaveSet with the edits that a depot has only forwarded. See BuildForwardedHaveSet.
+	ForwardedHaveSet []byte
 }
 
 // TransferRequest asks for the state of a document, relative to HaveSet.

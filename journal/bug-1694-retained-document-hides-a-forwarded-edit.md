@@ -1,0 +1,18 @@
+# Bug 1694: a tablet keeps an order that its depot retains and may not read
+
+**Found by** seed 930018132 of the simulation, at dc4ce88c.
+
+**How it shows.** There is one hub. A depot retains its own edit of an order in a channel that it may not read, and also forwards a tablet's edit of that order.
+The hub has both, but the tablet shows the order for as long as it syncs with that depot, also after a backup.
+
+**Cause.** An upstream only echoes the version vector of a requester that may not read the document. A depot without a state names the forwarded edits in its have set, but one with a hidden state named only that state.
+The echo then replaced the forwarded edits in its refetch marker, so no removal ever covered the tablet's edit.
+
+**Fix.** If the hidden document has never had a channel of the depot, the first attempt of each request adds the marker's version vector to the have set. An echo without an accepted record's edits leaves the marker pending.
+The upstream still checks each edit that it confirms. A retry uses the plain have set.
+
+**Wrong guess.** It seemed enough to do so while the marker is pending. The next probe then echoed only the depot's state, and replaced the marker's version vector again.
+
+**Cost.** About 12 bytes in such a request for each forwarded writer id. An upstream depot that lacks the forwarded edit confirms nothing, as for any other edit that took another route.
+
+**Tests.** `TestAuthorRemovesADocumentThatItsDepotRetains` and `TestDepotThatHasForwardedAnEditReceivesTheReturnedDocumentWhole`.
