@@ -1,0 +1,18 @@
+# Bug 1692: a forwarded stock revision returns as a conflict on an empty hub
+
+**Found by** seed 930002846 of the simulation, at dc4ce88c. **Open.**
+
+**How it shows.** A stock client pushes a revision to a depot that only forwards it. The only hub merges it, and the order is edited over `revs_limit` times. The hub then loses its disk before any backup.
+The depot returns its record and a tablet the newest state, and the hub lists the stock revision as a conflict beside its descendant. Nothing is lost.
+
+**Cause.** The record holds stock edits, which have no dots. Each merge of the record issues a new dot, which the tablet's version vector does not cover.
+A fingerprint links such revisions, but only the lost disk had it: the tablet has pulled the order after that id was pruned.
+
+**Options.** Neither was built.
+
+| Option | What stands in the way |
+|---|---|
+| The depot issues the dot, and forwards a native state | The hub infers moves and deletions from a stock push and its own leaves, which the depot lacks |
+| The hub derives the writer id from the record | Each forwarded push would add a writer id that is never trimmed. A record with several edits gets its counters from the state that it meets, so a second merge could issue one dot for another leaf |
+
+**Test.** `TestForwardedStockRevisionDoesNotReturnAsAConflictOnAnEmptyHub` is expected to fail. The checker is unchanged, so the seed is not in `failed_seeds`.
