@@ -1,6 +1,6 @@
 # Bug 120: more than 256 refusals on a depot stopped all drops behind it
 
-**Found by** the tester of the core.
+**Found by** the tester model of the core.
 
 **Cause.** A watermark needed the whole list of refusals in the same acknowledgement, and at most 256 of them.
 

@@ -1,6 +1,6 @@
 # Bug 131: after a restore, RxDB overwrites the last copy of an acknowledged edit
 
-**Found by** the tester of clients and connectors.
+**Found by** the tester model of clients and connectors.
 
 **Symptom.** The device's copy reverts to the backup's body, and the edit is not sent again.
 

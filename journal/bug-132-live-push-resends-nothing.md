@@ -1,6 +1,6 @@
 # Bug 132: live stock pushes resent nothing after a restore
 
-**Found by** the tester of clients and connectors.
+**Found by** the tester model of clients and connectors.
 
 **Symptom.** The restored hub had none of the acknowledged orders, even after PouchDB had pushed a later one.
 

@@ -1,6 +1,6 @@
 # Bug 15: migrated and imported documents lost their routing
 
-**Found by** the testers of the leads and of the operator's tools. Devices kept deleted and reassigned orders, and their offline edits were refused.
+**Found by** the tester models of the leads and of the operator's tools. Devices kept deleted and reassigned orders, and their offline edits were refused.
 
 **Cause.** Leaves and paths do not tell the former channels, and CouchDB's tombstone has none at all.
 

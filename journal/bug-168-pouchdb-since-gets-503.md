@@ -1,6 +1,6 @@
 # Bug 168: PouchDB's first replication with `since` failed with 503
 
-**Found by** the second tester of clients and connectors.
+**Found by** the second tester model of clients and connectors.
 
 **Symptom.** A one-shot push or pull with `since: 0` failed once.
 

@@ -1,6 +1,6 @@
 # Bug 19: objects that a backup, a restored node or a clone's original needed were deleted
 
-**Found by** the testers of photos and of the leads.
+**Found by** the tester models of photos and of the leads.
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
@@ -14,7 +14,7 @@ Refusing such prefixes was rejected, since they work on other servers. Making ea
 
 **Second fix.** An original that was stopped or cut off wrote its hold too late. A hub now renews its token every minute and at its stop, so that either the clone finds another token,
 or the original holds its objects: `TestCloneSparesTheObjectsOfAStoppedOriginal`, `TestCloneOfANodeThatRanOnIsANewUploader`. Another host name or path makes a new uploader
-at once: `TestCloneInAnotherLocationIsANewUploader`. At first that needed an unclean stop, and the tester of this fix lost a photo with the snapshot of a stopped hub: `TestCloneOfAStoppedNodeIsANewUploader`. That costs three requests and two small files with their fsyncs a minute, and up to 3 s at a stop while the bucket is silent.
+at once: `TestCloneInAnotherLocationIsANewUploader`. At first that needed an unclean stop, and the tester model of this fix lost a photo with the snapshot of a stopped hub: `TestCloneOfAStoppedNodeIsANewUploader`. That costs three requests and two small files with their fsyncs a minute, and up to 3 s at a stop while the bucket is silent.
 A hub that moves, or returns to any snapshot, never deletes its earlier objects.
 
 **Left.** The clone has the original's host name and path, and the original is stopped at the snapshot, or killed or cut off before its next renewal. The clone's disk and the bucket are then exactly those of a hub that has stopped or crashed,

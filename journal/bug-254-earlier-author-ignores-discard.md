@@ -1,6 +1,6 @@
 # Bug 254: a tablet that once edited an order does not follow a discard
 
-**Found by** the tester of recorded histories. The tablet's own edit was on both hubs. It kept another node's edit that its depot had discarded, and got no later revision.
+**Found by** the tester model of recorded histories. The tablet's own edit was on both hubs. It kept another node's edit that its depot had discarded, and got no later revision.
 
 **Cause.** Only a state without an own edit follows a discard, and that flag never returns.
 
@@ -10,10 +10,10 @@ had extended then lost it without an export of its own, and its sync reported su
 **Left open.** The tablet would have to know which dots are its own, and which the depot still has. Writer ids are never stored, and a removal has one version vector, so that changes the format and the protocol.
 The document is listed under `set_aside`, and a discard on the tablet ends it. `TestEarlierAuthorFollowsADiscard` is expected to fail.
 
-**A move to a channel that the depot lacks.** The tester of the fix of bug 255 found that a tablet which had only downloaded such a move no longer followed its discard.
+**A move to a channel that the depot lacks.** The tester model of the fix of bug 255 found that a tablet which had only downloaded such a move no longer followed its discard.
 It could not tell the move from an edit that the depot only forwards.
 
-**Second attempt, undone.** In 153d3be the removal had a flag if the depot held the document in one of the tablet's channels, and the tablet then followed. Its tester showed that a tablet
+**Second attempt, undone.** In 153d3be the removal had a flag if the depot held the document in one of the tablet's channels, and the tablet then followed. Its tester model showed that a tablet
 thereby reverted a move that a hub had accepted. That wrong answer is worse than this reported stall: `TestReaderKeepsAnAcceptedMoveThatItsDepotHasDiscarded`.
 
 **Fix.** A tablet now [lists its writer ids](ids-outrank-counters.md), and the removal also has the version vector of the state that the depot has kept. The tablet follows if that proves each of its own entries.

@@ -1,6 +1,6 @@
 # Bug 286: an emptied log of 0.1.0 lost edits without an alarm
 
-**Found** once by an earlier tester, as a lead. It repeats on real processes: 0.1.0 writes 20 documents, its newest log is emptied, zeroed or deleted, and this version starts without them and without an alarm.
+**Found** once by an earlier tester model, as a lead. It repeats on real processes: 0.1.0 writes 20 documents, its newest log is emptied, zeroed or deleted, and this version starts without them and without an alarm.
 
 **Cause.** Format 1 has no watermark, so nothing states how long that log was.
 

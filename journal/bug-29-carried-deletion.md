@@ -1,6 +1,6 @@
 # Bug 29: a carried deletion lost its delete conflict
 
-**Found by** the testers of access control and of client histories.
+**Found by** the tester models of access control and of client histories.
 
 **How it showed.** A cut-off depot deleted an order while the hub edited it. A tablet pulled from both, and uploaded the result. The order was live everywhere, and listed nowhere.
 Also, a stale depot reopened a delete conflict that the hub had resolved.

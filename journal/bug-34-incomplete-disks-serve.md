@@ -1,6 +1,6 @@
 # Bug 34: old, copied and empty disks served as complete
 
-**Found.** The testers of leads and of the limits, in five ways.
+**Found.** The tester models of leads and of the limits, in five ways.
 
 **Cause.** A killed restore left no trace that `Open` knew. Only tablets used the copy marker, and it changed only at a start and a stop. A hub
 compared document counts to decide on its first catch-up. A tablet skipped its first check after one local write.
@@ -18,7 +18,7 @@ of 404 until it reaches a source.
 **Second fix.** The only hub never learned of its snapshot, although its depots could tell. A depot now compares that hub's epochs with those of its previous `Hello` and with its checkpoint, and
 reports a difference at `POST /{db}/_rollback_report` until it is answered. Unless a restore or a repair explains it, the hub logs it, counts it, checks the [age](bug-24-state-older-than-retention.md) and renews its incarnation, so that stock
 replicators resend what it lost (`TestDepotTellsTheOnlyHubThatItsDiskIsOld`). On real processes, eight kills under load and a restore caused no report, and each of two old copies caused one.
-The tester of the fix moved the hub, so the epochs are no longer stored by address. A depot that was upgraded during the outage still reports nothing: a search of its checkpoints was run, but they name only the lost epoch.
+The tester model of the fix moved the hub, so the epochs are no longer stored by address. A depot that was upgraded during the outage still reports nothing: a search of its checkpoints was run, but they name only the lost epoch.
 A false report costs one such comparison for each start of the hub, so tablets may not send any.
 
 **Attempt.** A restarted only hub refused every absence until its first sync session. The open test passed, but a server without native clients then kept answering 503 in place of 404 after a plain kill.

@@ -1,6 +1,6 @@
 # Bug 49: commands reported success or no damage after a failure
 
-**Found.** The tester of the operator's tools, and the tester of leads: `repair` and `backup` after an acknowledged loss, `compact` on a full disk,
+**Found.** The tester model of the operator's tools, and the tester model of leads: `repair` and `backup` after an acknowledged loss, `compact` on a full disk,
 and `restore` of object references without a bucket.
 
 **Cause.** A pending refetch suppressed the alarm, and outlived its acknowledgement. A compaction's error went only to the log. The restore did not
@@ -19,7 +19,7 @@ A review found that this also excused a later loss in the same document. Only th
 
 **Third fix.** After a response breaks, `export` requests the rest of the page singly. It writes stubs only for a document of which the server then reports an attachment as lost or missing, names it and exits with 7.
 That needs no new parameter, and still tries every download. An unreachable bucket or upstream fails the export as before. `TestExportWritesEveryDocumentOnceDespiteLostAttachments`.
-It costs up to 1,000 requests for each such page. The tester of this fix found that the request which discovers damage is aborted too, so it is repeated once:
+It costs up to 1,000 requests for each such page. The tester model of this fix found that the request which discovers damage is aborted too, so it is repeated once:
 `TestExportCompletesAfterFindingSeveralDamagedAttachmentsOfOneDocument`. `export --history` also repeats its request without `routing`, which a server of 0.2.0 refuses.
 
 **Left.** `import` refuses the stub, because a line without it would remove the attachment. A listing with `attachments=true` fails. Stock peers do not get that document, because they would delete their copy.

@@ -1,6 +1,6 @@
 # Bug 6: a rebuild deleted the readable leaves of a wide document
 
-**Found.** The tester of the operator's tools. 20 damaged bytes in one of 20 leaves cost an unsent edit of another leaf, which was in an intact log.
+**Found.** The tester model of the operator's tools. 20 damaged bytes in one of 20 leaves cost an unsent edit of another leaf, which was in an intact log.
 
 **Cause.** A state whose parts did not match its digest was deleted whole.
 
@@ -14,7 +14,7 @@ Each now salvages the readable leaves first, unless its version vector covers th
 became a conflict. A kept leaf now gets the alias of its dot: the same ordinal, under the writer id plus a hash of that ordinal. The entry of an alias covers
 no other revision, and any node can compute the dot from it and back. So a merge discards a leaf if the other side proves either. Earlier releases take an alias for an ordinary dot.
 
-**Routing.** The tester who checks histories found two faults of the first fix. A rebuild that lost the only live leaf kept the tombstones of resolved conflicts, and every node listed a
+**Routing.** The tester model who checks histories found two faults of the first fix. A rebuild that lost the only live leaf kept the tombstones of resolved conflicts, and every node listed a
 delete conflict. And one that lost the leaf of a move returned the order to its former crew, on every node. The routing rules read a subset of the leaves as a later state. Now:
 
 - Tombstones alone are not kept if the header says that the document is live. An unsent resolution whose winner is lost is thus lost whole.

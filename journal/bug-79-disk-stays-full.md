@@ -1,6 +1,6 @@
 # Bug 79: a disk stayed full of what could be freed
 
-**Found by** the testers of attachments and of known limits, in five ways.
+**Found by** the tester models of attachments and of known limits, in five ways.
 
 **Cause.** Retentions ended only below a level that synced attachments never reach. Only a download evicted for its size. Partial downloads were outside the budget. A response kept all its
 attachments pinned until its buffer was flushed. A tablet's compaction rewrote all its tables at once.

@@ -1,6 +1,6 @@
 # Bug 83: a compaction leaked the engine, and a damaged large block hung reads
 
-**Found.** The stress tester: about one descriptor shortage in twelve left an engine with its cache and open tables. The slow read was known from the
+**Found.** The stress tester model: about one descriptor shortage in twelve left an engine with its cache and open tables. The slow read was known from the
 salvage.
 
 **Cause.** Pebble 2.1.7, the latest release, panics on a read error between two versions of a key, so the store parks that goroutine. On a wrong

@@ -1,6 +1,6 @@
 # Bug 90: a continuous `_replicate` was replaced silently, or resumed after it was cancelled
 
-**Found by** the testers of the clients and of the known limits.
+**Found by** the tester models of the clients and of the known limits.
 
 **Replaced.** The id of a replication omits credentials, so that a new password replaces the old. But a credential selects the documents, and a second one ended the first
 replication. A request under another user or credential name now gets 409. Adding the name to the id would have changed the ids that clients have stored,

@@ -1,6 +1,6 @@
 # Bug 95: the console erased a typed merge, or could not resolve a legal conflict
 
-**Found by** the tester of the console, in Chromium.
+**Found by** the tester model of the console, in Chromium.
 
 | Symptom | Fix |
 |---|---|
