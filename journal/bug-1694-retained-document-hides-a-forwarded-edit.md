@@ -16,3 +16,5 @@ The upstream still checks each edit that it confirms. A retry uses the plain hav
 **Cost.** About 12 bytes in such a request for each forwarded writer id. An upstream depot that lacks the forwarded edit confirms nothing, as for any other edit that took another route.
 
 **Tests.** `TestAuthorRemovesADocumentThatItsDepotRetains` and `TestDepotThatHasForwardedAnEditReceivesTheReturnedDocumentWhole`.
+
+A tester model met this on separate processes as [bug 1663](bug-1663-tablet-keeps-an-order-of-its-former-crew.md), and confirmed the fix there.

@@ -54,7 +54,7 @@ These passed, with every acknowledged edit or token compared afterwards:
 - The quarantine through replaced disks, a conversion and shard moves. A restore of every hub returns released records to it, unless another node has the edit.
 - 154 successful exports during shard moves and restarts. The other 303 exited with 6.
 
-Found: [bug 1662](bug-1662-depot-of-a-group-is-never-ready.md), and bug 1663, in which a tablet keeps an order of its former crew. The manual had no steps for the loss of every hub with its configuration, and now has.
+Found: [bug 1662](bug-1662-depot-of-a-group-is-never-ready.md) and [bug 1663](bug-1663-tablet-keeps-an-order-of-its-former-crew.md). The manual had no steps for the loss of every hub with its configuration, and now has.
 
 Leads that are left:
 
