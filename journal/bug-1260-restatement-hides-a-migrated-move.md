@@ -18,6 +18,10 @@ That was rejected on paper: a move that the other hub has overruled leaves the s
 
 **Attempt that failed** (3caba439, not merged). `ReconcilePush` took the highest even entries that the hub lacks, below a restatement that both sides have, as the move. That passed the test of bug 1265, and confirmed both objections.
 A move to a part of the current channels stayed lost. A current holder that only carried the other hub's state revived a former crew's overruled move, which is worse than the bug:
-`TestOldTabletDoesNotReviveAMoveThatAnotherHubHasOverruled`. Not tried: a reserved entry by which a hub marks each move that it overrules. The states that 0.5.0 has overruled would lack it.
+`TestOldTabletDoesNotReviveAMoveThatAnotherHubHasOverruled`.
+
+**Second attempt that failed** (7f0cb1cc, not merged). A server marked its restatement, and each move that it had overruled, in reserved entries, and inferred only an unmarked move below a marked restatement.
+That passed both tests. But a carrier revived a move that a server of 0.5.0 had overruled under the same restatement number, which gives a former crew the order. A move to a part of the current channels still left no entry.
+After the pull, the register alone cannot separate these histories. Not tried: a server could withhold a restated document until the tablet has pushed its offline edit. An edit that crosses the restatement in a continuous session would still lose.
 
 **Tests.** `TestMigratedMoveHoldsAfterThePullOfARestatement` and `TestClientKeepsAMigratedMoveOnlyIfItsServerJudgesIt`. `TestMoveOfAnOldTabletHoldsAfterThePullOfARestatement` is expected to fail.
