@@ -7,7 +7,7 @@ import (
 	"github.com/portmere/coppice/internal/store/layout"
 )
 
-// A server acknowledges a document's sequence, which an edit of any leaf replaces. So at the first edit after an acknowledgement,
+// A server acknowledges a document's sequence, which a change of any leaf replaces. So at the first change after an acknowledgement,
 // a tablet stores the counters of its own writers, which cover the other leaves. An outdated or lost value only covers fewer leaves.
 
 func (d *Database) buildAcknowledgedKey(id string) []byte {
@@ -23,9 +23,9 @@ func (t *transaction) captureAcknowledgedVersion(c *change) {
 	}
 }
 
-// writeAcknowledgedVersion precedes the commit of c. An edit that leaves one leaf has superseded every acknowledged one.
+// writeAcknowledgedVersion precedes the commit of c. It skips the usual document, which has no other leaf to edit.
 func (t *transaction) writeAcknowledgedVersion(c *change) {
-	if !c.hasOwnEdit || c.isReplaced || c.state.LeafCount() < 2 {
+	if c.isReplaced || c.state.LeafCount() < 2 {
 		return
 	}
 	if ownEntries, _ := t.reader.selectOwnEntries(c.acknowledgedVersion); len(ownEntries) > 0 { // A failed read keeps the stored value.

@@ -48,4 +48,10 @@ func TestOnlyAnAcknowledgementOfTheDocumentCoversItsLeaves(t *testing.T) {
 	addRoot("first")
 	addRoot("second")
 	requireEqual(t, "generations after an acknowledgement", tablet.listUnacknowledgedGenerations(), []uint64{1, 1})
+
+	tablet.db.SetUploadedSequence(tablet.getPointer("a").Sequence)
+	hub.put("a", "concurrent", "crew")
+	copyDocument(t, hub.Handle, tablet.Handle, "a", true)
+	addRoot("after a pull")
+	requireEqual(t, "generations after an acknowledgement and a pull", tablet.listUnacknowledgedGenerations(), []uint64{1})
 }

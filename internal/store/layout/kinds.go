@@ -14,7 +14,7 @@ const (
 // Kinds of database keys. Each has a row in databaseKinds.
 const (
 	KindBlob            = 'A' // section, suffix -> see the sections of the blob index
-	KindAcknowledged    = 'E' // id -> checksum, the entries of a tablet's own writers that a server had acknowledged before its latest edits
+	KindAcknowledged    = 'E' // id -> checksum, the entries of a tablet's own writers that a server had acknowledged before the latest changes
 	KindFingerprints    = 'F' // id, block, page path -> checksum, sequence of the last addition, fingerprints
 	KindAncestryGaps    = 'G' // id -> checksum, the ancestors that neither paths nor fingerprints list, retention marks
 	KindHistory         = 'H' // id, generation, key of the change -> checksum, whether it is forwarded, history record
