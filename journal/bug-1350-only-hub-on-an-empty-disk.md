@@ -7,13 +7,20 @@ It rejects every token, so each depot answers 503 to its tablets. `override-reco
 
 **Cause.** A hub without a source cannot tell an empty disk from a new fleet. It takes records only from a sender that names one of its keys; [that is deliberate](hub-identity.md), because any other sender could withhold revocations.
 
-**Fix.** None. The hub would have to keep the fleet's oldest key and its depots' names beside its identity key, and then wait as a restored hub does.
-The manual now names the exception and the remedy. After one depot got a new token, its order returned, and the hub accepted an earlier tablet token.
+**Fix.** A hub with a configuration file and no link keeps a *fleet record* beside that file: the signed pins and keys, the credentials and revocations of its depots, and the witnesses of each database.
+If the credentials are empty at a start, it stores those and marks every database as having lost data. It then equals a hub that was restored from a backup without documents, so the readiness machine has no new rule.
+A node without a configuration file has no record, and an empty directory stays a new node.
 
-A second model weighed three designs, and built none:
+The record is empty if every depot is revoked. No server could then return the revocations of tablets, so their tokens must stay invalid.
 
-- Refusing to serve if the identity key is beside the configuration but not in the directory. An empty directory without an upstream must stay a new node, as in 0.5.0, and that would also block the remedy.
-- Waiting once a sender presents a key that this identity has signed. A stolen, revoked token could then stop a hub that was reset on purpose.
-- The file above. Each change of a depot's credential must rewrite it, in a directory that may be read-only, and a stale one admits a revoked depot. This is the design left to try.
+| Other design | Objection |
+|---|---|
+| Refuse to serve if the identity key is beside the configuration, but not in the directory | Every configured hub would wait, also one without a depot that could end the wait |
+| Wait once a sender presents a key that this identity has signed | It answers 404 until then, and a stolen, revoked token could stop a hub that was reset on purpose |
+| Record only the oldest key | A revoked depot could be the first to report, and withhold its own revocation |
 
-**Test.** `TestOnlyHubOnAnEmptyDiskAdmitsItsDepot` is expected to fail.
+**Cost.** To reset such a hub on purpose, delete the record too. The hub compares it at most once a second while the credentials change, and else once a minute, and writes it only if it differs.
+
+**Limits.** With a read-only configuration directory the hub logs a warning, and behaves as before. The record can lag by a second, and is then as old as a backup from that moment.
+
+**Tests.** `TestOnlyHubOnAnEmptyDiskAdmitsItsDepot`, `TestOnlyHubOnAnEmptyDiskAwaitsTheRevocationsAndOrdersOfItsDepot` and `TestOnlyHubOnAnEmptyDiskIsNewOnceItsDepotIsRevoked`. The tester's script passes on separate processes.

@@ -123,6 +123,14 @@ func (c *Config) WriteFile(path string) error {
 	return os.WriteFile(path, content, 0o600)
 }
 
+// GetFleetRecordPath returns the file beside the configuration file in which the only hub records its keys and depots, or "".
+func (c *Config) GetFleetRecordPath() string {
+	if c.Path == "" {
+		return ""
+	}
+	return c.Path + ".fleet.json"
+}
+
 // GetIdentityPath returns the file outside the data directory that holds a hub's identity key. It is
 // beside the configuration file, or else beside the first token file. It is "" if there is neither.
 func (c *Config) GetIdentityPath() string {

@@ -63,6 +63,9 @@ func (n *Node) SetAuthenticator(authenticator *auth.Authenticator) {
 	authenticator.ObservePasswordChanges(n.requestPasswordExchanges)
 	if n.authenticator.Swap(authenticator) == nil && n.options.Role != RoleTablet {
 		n.supervisor.Go(n.runDeviceReports)
+		if n.keepsFleetRecord() {
+			n.supervisor.Go(n.runFleetRecordUpdates)
+		}
 	}
 	n.store.SetPendingAuthority(pendingAuthority{authenticator, n})
 	// The authenticator may have created authDatabase.

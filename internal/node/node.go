@@ -76,8 +76,12 @@ type Options struct {
 	ProofKey []byte
 	// SaveToken keeps the renewed token of a database's link outside the store.
 	SaveToken func(database, token string) error
-	Tuning    replicate.Tuning
-	Logger    *slog.Logger
+	// LoadFleetRecord and SaveFleetRecord keep, outside the store, what a hub without Links needs to recover from its depots on an
+	// empty disk. The former returns nil if nothing was saved. Both or neither must be set.
+	LoadFleetRecord func() ([]byte, error)
+	SaveFleetRecord func([]byte) error
+	Tuning          replicate.Tuning
+	Logger          *slog.Logger
 	// HasFewFreeConnections, if not nil, makes a hub refuse and end standby connections, which must not displace sessions.
 	HasFewFreeConnections func() bool
 	// ObserveSession reports each incoming session when it first settles in both directions.
@@ -128,6 +132,8 @@ type Node struct {
 	shards *shardFollower
 	// replicaChanges follows each acknowledgement of an upstream or peer, and each change of their sessions.
 	replicaChanges notify.Broadcast
+	// witnessChanges wakes runFleetRecordUpdates.
+	witnessChanges chan struct{}
 	// discardCount grows before and after each discard of a refused document.
 	discardCount atomic.Uint64
 
@@ -183,6 +189,7 @@ func startOnStore(options Options, s *store.Store) (*Node, error) {
 		completeChannels:   make(map[string]cachedChannels),
 		gates:              newGateRegistry(),
 		flush:              make(chan struct{}, 1),
+		witnessChanges:     make(chan struct{}, 1),
 	}
 	if options.Transport != nil {
 		n.httpClient.SetTransport(options.Transport)
@@ -195,6 +202,9 @@ func startOnStore(options Options, s *store.Store) (*Node, error) {
 	}
 	if err := n.loadDirectoryID(); err != nil {
 		return nil, fmt.Errorf("identify the data directory: %w", err)
+	}
+	if err := n.restoreFleetRecord(); err != nil {
+		return nil, fmt.Errorf("restore the fleet record that is beside the configuration: %w", err)
 	}
 	n.inspectDisk()
 	var err error

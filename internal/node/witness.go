@@ -53,6 +53,7 @@ func (n *Node) recordWitness(database *store.Database, name string, hello *proto
 	if err := database.PutMetadata(entry); err != nil {
 		n.logger.Warn("cannot record a server, so the next start may not wait for it", "database", database.Name(), "server", name, "error", err)
 	}
+	notify.Send(n.witnessChanges)
 	return false
 }
 
@@ -92,6 +93,7 @@ func (n *Node) forgetAbsentWitnesses(database *store.Database) error {
 	if err != nil {
 		return err
 	}
+	defer notify.Send(n.witnessChanges)
 	isConnected := make(map[string]bool)
 	for _, device := range listed {
 		isConnected[device.Name] = device.Connected

@@ -174,6 +174,16 @@ func BuildNodeOptions(settings config.Config, clientConfig *tls.Config, logger *
 		SaveToken: func(database, token string) error { return saveRenewedToken(links, database, token) },
 		Tuning:    replicate.Tuning{CountIdleProcessors: scheduler.CountIdleProcessors},
 	}
+	if path := settings.GetFleetRecordPath(); path != "" {
+		options.SaveFleetRecord = func(record []byte) error { return privatefile.Write(path, record) }
+		options.LoadFleetRecord = func() ([]byte, error) {
+			record, err := os.ReadFile(path)
+			if errors.Is(err, os.ErrNotExist) {
+				return nil, nil
+			}
+			return record, err
+		}
+	}
 	options.Store.ObjectRetention = settings.ObjectStorage.GetRetention()
 	if options.Store.Objects, err = settings.ObjectStorage.NewClient(); err != nil {
 		return options, err

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/auth"
-	"github.com/portmere/coppice/test/knownbug"
 )
 
 // A hub with upstreams instead of peers serves on an empty disk while it reaches none. Only the depot has the revocation.
@@ -66,11 +65,60 @@ func TestEmptyHubRecoversFromAPeerThatWasReplacedUnderItsName(t *testing.T) {
 }
 
 func TestOnlyHubOnAnEmptyDiskAdmitsItsDepot(t *testing.T) {
-	knownbug.ExpectFailure(t, 1350, "signing key is not known")
 	runAuthScenario(t, 1, func(t *testing.T, f *authFleet, depot *authServer) {
 		f.hubs[0].replaceDisk(nil)
 		f.hubs[0].startProcess()
 		time.Sleep(quietTime)
 		depot.requireReply(t, f.fleetToken, "GET /orders", http.StatusOK, "")
+	})
+}
+
+func TestOnlyHubOnAnEmptyDiskAwaitsTheRevocationsAndOrdersOfItsDepot(t *testing.T) {
+	runAuthScenario(t, 1, func(t *testing.T, f *authFleet, depot *authServer) {
+		hub := f.hubs[0]
+		stolenToken := f.requestToken(hub, "stolen", auth.RoleTablet, auth.DefaultLifetime).Token
+		revokedDepotToken := f.requestToken(hub, "revoked-depot", auth.RoleDepot, auth.DefaultLifetime).Token
+		hub.requireReply(t, "", "DELETE /_credentials/stolen", http.StatusOK, "")
+		hub.requireReply(t, "", "DELETE /_credentials/revoked-depot", http.StatusOK, "")
+		hub.putOrder(t, "early")
+		time.Sleep(quietTime)
+		depot.losePower()
+		hub.replaceDisk(nil)
+		for range 2 {
+			hub.losePower()
+			hub.startProcess()
+			time.Sleep(quietTime)
+			hub.requireReply(t, "", "GET /_up", http.StatusServiceUnavailable, "")
+			hub.requireReply(t, "", "GET /orders/early", http.StatusServiceUnavailable, "")
+			hub.requireReply(t, stolenToken, "GET /_all_dbs", http.StatusServiceUnavailable, "")
+			hub.requireReply(t, revokedDepotToken, "GET /_auth/_sync", http.StatusServiceUnavailable, "")
+		}
+
+		depot.startProcess()
+		for deadline := time.Now().Add(20 * time.Second); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+			if status, reply := hub.sendRequest(f.fleetToken, http.MethodGet, "/orders/early", ""); status != http.StatusOK && status != http.StatusServiceUnavailable {
+				t.Fatalf("GET /orders/early on the hub: %d %s, expected 200 or 503", status, reply)
+			}
+		}
+		time.Sleep(quietTime)
+		hub.requireReply(t, f.fleetToken, "GET /orders/early", http.StatusOK, "")
+		hub.requireReply(t, stolenToken, "GET /orders/early", http.StatusUnauthorized, "was revoked")
+		hub.putOrder(t, "late")
+		time.Sleep(quietTime)
+		depot.requireReply(t, f.fleetToken, "GET /orders/late", http.StatusOK, "")
+	})
+}
+
+// No server could return the revocations, so the earlier tokens must not work.
+func TestOnlyHubOnAnEmptyDiskIsNewOnceItsDepotIsRevoked(t *testing.T) {
+	runAuthScenario(t, 1, func(t *testing.T, f *authFleet, depot *authServer) {
+		hub := f.hubs[0]
+		hub.requireReply(t, "", "DELETE /_credentials/"+depot.name, http.StatusOK, "")
+		time.Sleep(quietTime)
+		hub.replaceDisk(nil)
+		hub.startProcess()
+		time.Sleep(quietTime)
+		hub.requireReply(t, "", "GET /_up", http.StatusOK, "")
+		hub.requireReply(t, f.fleetToken, "GET /orders", http.StatusUnauthorized, "")
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -39,6 +40,8 @@ type authServer struct {
 
 	image  *vfs.MemFS
 	backup []byte
+	// fleetRecord stands for the file beside the configuration. It is nil if that is missing.
+	fleetRecord atomic.Pointer[[]byte]
 	// keySeed stands for the secrets file: it gives the same signing keys until the disk is replaced.
 	keySeed uint64
 	// refused holds the devices that this disk has shown to be revoked.
@@ -111,6 +114,11 @@ func (s *authServer) startProcess() {
 	}
 	if s.link.Token != "" {
 		options.Links = []node.Link{s.link}
+	}
+	options.LoadFleetRecord = func() ([]byte, error) { return *cmp.Or(s.fleetRecord.Load(), new([]byte)), nil }
+	options.SaveFleetRecord = func(record []byte) error {
+		s.fleetRecord.Store(&record)
+		return nil
 	}
 	isSharded := f.configuration.ShardCount > 0
 	if isSharded && s.link.Token != "" && s.role != node.RoleTablet {

@@ -1,0 +1,66 @@
+package auth
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/portmere/coppice/internal/auth/statement"
+	"github.com/portmere/coppice/internal/store"
+)
+
+// ListDepotAdmissionRecords returns the signed statements by which a hub judges the token of a depot: the pins, the keys, and the
+// credentials and revocations of depots. hasDepot tells that one of those credentials is not revoked.
+func (a *Authenticator) ListDepotAdmissionRecords(ctx context.Context) (statements []statement.Statement, hasDepot bool, err error) {
+	var ids []string
+	if err := a.VisitAllHolders(ctx, "", func(holder Holder) {
+		if holder.Role == RoleDepot {
+			ids, hasDepot = append(ids, credentialPrefix+holder.Name, revocationPrefix+holder.Name), hasDepot || !holder.IsRevoked
+		}
+	}); err != nil {
+		return nil, false, err
+	}
+	for _, keyID := range a.replica.listKeyIDs() {
+		ids = append(ids, keyPrefix+keyID)
+	}
+	a.replica.mutex.RLock()
+	for id, pin := range a.replica.pins {
+		ids = append(ids, id, revocationPrefix+pin.Credential.Name)
+	}
+	a.replica.mutex.RUnlock()
+	slices.Sort(ids)
+	for _, id := range slices.Compact(ids) {
+		stored, err := readStatements(a.replica.handle.Load(), id)
+		if err != nil {
+			return nil, false, err
+		}
+		// The hub signs the records of release 0.4.0 soon after its start.
+		statements = append(statements, slices.DeleteFunc(statement.SelectCurrent(stored.statements), isUnsigned)...)
+	}
+	return statements, hasDepot, nil
+}
+
+func isUnsigned(s statement.Statement) bool { return len(s.Signature) != ed25519.SignatureSize }
+
+// StoreDepotAdmissionRecords writes the result of ListDepotAdmissionRecords to records, an empty database DatabaseName.
+func StoreDepotAdmissionRecords(records *store.Database, statements []statement.Statement) error {
+	byRecordID := map[string][]statement.Statement{}
+	for _, s := range statements {
+		if isUnsigned(s) {
+			return fmt.Errorf("record %.200q has no signature", s.RecordID)
+		}
+		byRecordID[s.RecordID] = append(byRecordID[s.RecordID], s)
+	}
+	var batch recordBatch
+	for _, id := range slices.Sorted(maps.Keys(byRecordID)) {
+		batch.addStatements(storedRecord{id: id}, byRecordID[id]...)
+	}
+	results, err := records.WithAccess(store.FullAccess).Write(batch.edits)
+	for _, result := range results {
+		err = errors.Join(err, result.Err)
+	}
+	return err
+}
