@@ -1,6 +1,6 @@
 # Bug 1310: a tablet lacks an order after a restore of both hubs
 
-Open: its fix was reverted. A tester model found it with a random test of roaming tablets on separate processes, and reduced it to `1310_dropped_order_after_restore.py`.
+Fixed in part, by the second attempt. A tester model found it with a random test of roaming tablets on separate processes, and reduced it to `1310_dropped_order_after_restore.py`.
 
 ## How it shows
 
@@ -18,6 +18,27 @@ It passes if the tablet returns to that server, and if only one hub loses a move
 The tablet's checkpoint with the second server precedes the backup, so it is still valid, and is past the order.
 With one hub, the tablet [offers its removals to its other upstreams](residency.md#a-removal-that-a-restore-undoes), which then repeat the state.
 `selectDigest` does that only for `IsRemovedBySingleCopy`.
+
+## The fix
+
+A hub that ends the recovery from a restore without a complete peer stores the time. `Hello` carries it in spare bits, and a node adopts it once it has pulled everything from a server that states it.
+A subscriber that states an earlier time than its server deletes its checkpoint there, and pulls from the start. So the order returns in that sync, also through a depot whose hub is down by then.
+
+- Bug 1540 cannot return: a server that only lags has no later time, and an overridden hub stores none.
+- The pull happens once for each restore, not for each server. Otherwise a depot that lags later would return the orders that were dropped since.
+- The deletion is recorded, so a broken connection keeps its progress.
+- A server that adopts a time ends its continuous sessions, whose clients then see it.
+
+**Cost.** Nothing until such a restore. Then `Hello` grows by 4 bytes, each subscriber compares its documents once, and the first sync of a new tablet takes one more round trip.
+A restored hub whose intact peer is itself awaiting a witness also stores the time, which costs the same.
+
+**Still open.**
+
+- Tablets before 0.6.0 ignore the time.
+- Replicas of a shard store none: a gateway would have to combine the times of its shards.
+- Hubs that both start from volume snapshots or empty disks, or that are overridden, do not recover that way.
+
+A depot that has been cut off since before the move cannot know of the move or the restore. The order returns once it has caught up.
 
 ## The fix that was reverted
 
@@ -38,7 +59,7 @@ A client without a checkpoint on that server sends no such offers, because its p
 A first version recognized the hub's request by its index in the page. It never matched the request in the test, so the client now decides by the removal that it reads.
 The digest was 1 at first, which several tests use for an arbitrary state.
 
-## Cost
+### Its cost
 
 One run before and 50 after of `TestReplicatedRemovalsCostNoRoundTripAtAnotherUpstream`, with 50 reassigned orders. Every sync takes two round trips, before and after.
 
@@ -49,7 +70,7 @@ One run before and 50 after of `TestReplicatedRemovalsCostNoRoundTripAtAnotherUp
 | The first one with the other hub | 478 | 1,447 to 1,457 |
 | The next one | 472 | 472 to 482 |
 
-## What that fix left open
+### What it left open
 
 - Through a depot that never saw the move, the order returns once that depot's upstream has answered. A one-shot sync can end before that, and report `caught_up`.
 - A tablet before 0.6.0 sends no such offers, so it still lacks the order.
@@ -57,4 +78,5 @@ One run before and 50 after of `TestReplicatedRemovalsCostNoRoundTripAtAnotherUp
 
 ## Tests
 
-`TestRestoreOfBothHubsReturnsADocumentThatWasDroppedElsewhere`, `TestRestoreOfBothHubsReturnsADocumentThroughADepotThatMissedTheMove` and `TestSyncIsNotCaughtUpWhileADepotDisputesARemoval` are expected to fail.
+`TestRestoreOfBothHubsReturnsADocumentThatWasDroppedElsewhere`, `TestRestoreOfBothHubsReturnsADocumentThroughADepotThatMissedTheMove`, `TestSyncIsNotCaughtUpWhileADepotDisputesARemoval`,
+`TestStaleDepotReturnsNoDocumentThatWasDroppedAfterARestore` and `TestOverriddenHubReturnsNoDroppedDocument`. `TestRestoreOfBothHubsReturnsADroppedDocumentToAnOldTablet` is expected to fail.

@@ -19,7 +19,7 @@ Tablets of 7d896ef and 5c3bcd0d send no such offers, and the order stayed absent
 **Cause.** With that fix, a tablet offers the removals that two hubs have confirmed. `DisputeRemovals` repeats the state at once on any hub.
 A depot repeats it when any upstream answers with a state, although that upstream may be a gateway or depot that is equally stale.
 
-**Fix.** That fix was reverted, so bug 1310 is open.
+**Fix.** That fix was reverted. The second fix of bug 1310 offers no removals.
 
 **Not tried.** A depot could end a dispute only on a hub's answer. Bug 1310 would then return behind gateways, unless each server passes the dispute on.
 

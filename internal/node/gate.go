@@ -209,6 +209,9 @@ func (g *gate) storeAction(event readiness.Event, action readiness.Action) error
 		if g.isShardGate() && g.link.awaitsCompletion() {
 			return nil
 		}
+		if err := g.recordRestoreOfAllHubs(event); err != nil {
+			return err
+		}
 		if err := g.database.PutMetadata(store.MetadataEntry{Key: emptyKey}, store.MetadataEntry{Key: emptyDiskKey}, store.MetadataEntry{Key: copiedKey}); err != nil {
 			return err
 		}

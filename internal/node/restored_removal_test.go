@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/protocol"
 	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/knownbug"
@@ -36,9 +37,19 @@ func TestRestoreReturnsADocumentThatWasReassignedDuringASync(t *testing.T) {
 }
 
 func TestRestoreOfBothHubsReturnsADocumentThatWasDroppedElsewhere(t *testing.T) {
+	runRestoreOfBothHubs(t, 0)
+}
+
+func TestRestoreOfBothHubsReturnsADroppedDocumentToAnOldTablet(t *testing.T) {
 	knownbug.ExpectFailure(t, 1310, `tablet holds generations [] of "order", expected [1]`)
+	runRestoreOfBothHubs(t, protocol.CapabilityVersion6)
+}
+
+func runRestoreOfBothHubs(t *testing.T, disabledTabletCapabilities protocol.Capabilities) {
 	runWithTwoHubs(t, func(t *testing.T, f *fleet, hub1, hub2 *member) {
+		f.tuning.DisabledCapabilities = disabledTabletCapabilities
 		tablet := f.addTablet("tablet", "crew", "hub-1", "hub-2")
+		f.tuning.DisabledCapabilities = 0
 		hub1.edit("order", "crew")
 		waitUntilQuiescent()
 		tablet.sync()
@@ -86,27 +97,68 @@ func (f *fleet) undoMoveThatDepotMissed(hub1, hub2 *member) (tablet *member) {
 }
 
 func TestRestoreOfBothHubsReturnsADocumentThroughADepotThatMissedTheMove(t *testing.T) {
-	knownbug.ExpectFailure(t, 1310, `tablet holds generations [] of "order", expected [1]`)
 	runWithTwoHubs(t, func(t *testing.T, f *fleet, hub1, hub2 *member) {
 		tablet := f.undoMoveThatDepotMissed(hub1, hub2)
-		tablet.sync() // The depot asks its hub before it repeats the state.
-		waitUntilQuiescent()
 		tablet.sync()
 		tablet.requireGenerations("order", 1)
 	})
 }
 
 func TestSyncIsNotCaughtUpWhileADepotDisputesARemoval(t *testing.T) {
-	knownbug.ExpectFailure(t, 1310, `tablet holds generations [] of "order", expected [1]`)
 	runWithTwoHubs(t, func(t *testing.T, f *fleet, hub1, hub2 *member) {
 		tablet := f.undoMoveThatDepotMissed(hub1, hub2)
-		hub1.stop() // The depot's request stays unanswered for the whole sync.
+		hub1.stop() // The depot must answer without its hub.
 		waitUntilQuiescent()
 		result, err := tablet.Sync(t.Context(), databaseName, nil)
 		require.NoError(t, err)
 		if result.CaughtUp {
 			tablet.requireGenerations("order", 1)
 		}
+	})
+}
+
+// A tablet pulls from the start only once for each restore, also across its restart.
+func TestStaleDepotReturnsNoDocumentThatWasDroppedAfterARestore(t *testing.T) {
+	runWithTwoHubs(t, func(t *testing.T, f *fleet, hub1, hub2 *member) {
+		tablet := f.undoMoveThatDepotMissed(hub1, hub2)
+		f.setUnreachable("hub-1") // It is the only upstream of the depot.
+		hub1.restartFrom(hub1.disk)
+		time.Sleep(time.Minute)
+		tablet.setUpstream("hub-2")
+		tablet.sync()
+		tablet.requireGenerations("order", 1)
+		hub2.edit("order", "other")
+		waitUntilQuiescent()
+		tablet.sync()
+		tablet.requireGenerations("order")
+
+		f.members["depot"].requireGenerations("order", 1)
+		tablet.restartFrom(tablet.disk)
+		tablet.setUpstream("depot")
+		tablet.sync()
+		tablet.requireGenerations("order")
+	})
+}
+
+func TestOverriddenHubReturnsNoDroppedDocument(t *testing.T) {
+	runWithTwoHubs(t, func(t *testing.T, f *fleet, hub1, hub2 *member) {
+		tablet := f.addTablet("tablet", "crew", "hub-1")
+		hub1.edit("order", "crew")
+		waitUntilQuiescent()
+		tablet.sync()
+		backup := hub1.backUpToDisk()
+		hub1.edit("order", "other")
+		waitUntilQuiescent()
+		tablet.setUpstream("hub-2")
+		tablet.sync()
+		tablet.requireDocumentCount(0)
+
+		hub2.stop()
+		hub1.restartFrom(backup)
+		require.NoError(t, hub1.OverrideRecovery(databaseName))
+		tablet.setUpstream("hub-1")
+		tablet.sync()
+		tablet.requireDocumentCount(0)
 	})
 }
 

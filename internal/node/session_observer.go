@@ -54,8 +54,9 @@ type observedSession struct {
 	// recordedDeferred and wasSettled describe the pull that recordUnrecovered has last stored.
 	recordedDeferred                []replicate.Deferral
 	hasRecordedDeferred, wasSettled bool
-	// unrecoveredHashes is that of the server's Hello.
+	// unrecoveredHashes and restoreTime are those of the server's Hello.
 	unrecoveredHashes []uint64
+	restoreTime       uint32
 	// checkedAuthSequence is the state of authDatabase in which the server was last found unrevoked.
 	checkedAuthSequence uint64
 	// stopWatch is the result of watchServer, or nil.
@@ -137,7 +138,7 @@ func (o *sessionObserver) observeHello(peer *protocol.Hello) error {
 		return err
 	}
 	delivery.Server, delivery.Coverage = peer.Name, (*readiness.Coverage)(peer.Coverage)
-	o.session.unrecoveredHashes = peer.UnrecoveredHashes
+	o.session.unrecoveredHashes, o.session.restoreTime = peer.UnrecoveredHashes, peer.RestoreTime
 	delivery.IsHub, o.session.hasHello = peer.Role == string(RoleHub), true
 	if err := o.checkPeerCredential(); err != nil {
 		l.requestExchange(o.session.serverURL, false)
@@ -233,6 +234,7 @@ func (o *sessionObserver) observeProgress(progress replicate.Progress) {
 	if err := o.endBackfill(failures, failureCount); err != nil {
 		l.node.logger.Warn("cannot store the end of the backfill", "database", l.settings.Database, "error", err)
 	}
+	_ = l.node.advanceRestoreTime(l.database, session.restoreTime) // After a failure, the next progress repeats it.
 	if session.hasDelivered && unapplied == session.delivery.Unapplied {
 		return
 	}

@@ -133,7 +133,7 @@ func (m *Hello) transcode(c *codec) {
 	})
 	c.transcodeVarint(&m.DocumentCount)
 	const otherDiskBit = 1 << 33
-	var manifestBits uint64
+	manifestBits := uint64(m.RestoreTime) << 1
 	if m.HasSeenOtherDisk {
 		manifestBits |= otherDiskBit
 	}
@@ -147,6 +147,7 @@ func (m *Hello) transcode(c *codec) {
 	if c.decoding {
 		m.Capabilities, m.SessionNumber = Capabilities(bits%needsWholeIDsBit>>capabilityShift), uint32(bits>>sessionNumberShift)
 		m.NeedsWholeIDs, m.HasSeenOtherDisk = bits&needsWholeIDsBit != 0, manifestBits&otherDiskBit != 0
+		m.RestoreTime = uint32(manifestBits >> 1)
 	}
 	c.transcodeChannels(&m.RequestedChannels)
 	c.transcodeChannels(&m.SentChannels)

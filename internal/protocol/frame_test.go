@@ -55,6 +55,7 @@ func buildSampleMessages() []Message {
 		&Subscribe{Push: &PushRequest{Hint: 1}, Manifest: []ManifestEntry{{3, 1}, {1<<24 + 5, 700}, {1<<41 - 1, 2}}},
 		&Hello{Name: "hub-1", Epochs: []Epoch{{1, 1}}, RequestsManifest: true, RecentStateHashes: []uint32{1<<32 - 1, 7}},
 		&Hello{Name: "hub-1", Epochs: []Epoch{{1, 1}}, HasSeenOtherDisk: true},
+		&Hello{Name: "hub-1", Epochs: []Epoch{{1, 1}}, RestoreTime: 1<<32 - 1},
 		&Attestations{Signed: [][]byte{body}},
 		&Heartbeat{IntervalSeconds: 20},
 		&Heartbeat{IsBusy: true},

@@ -71,6 +71,8 @@ type Hello struct {
 	NeedsWholeIDs bool
 	// HasSeenOtherDisk, from a server, tells that it first saw the tablet's credential with another ReplicaID.
 	HasSeenOtherDisk bool
+	// RestoreTime, unless 0, is the Unix time of the latest restore of all hubs since which the sender has caught up.
+	RestoreTime uint32
 
 	// RequestedChannels is what the client pulls.
 	RequestedChannels []string

@@ -71,7 +71,7 @@ func (e *Engine) buildHello(options *Options) *protocol.Hello {
 	hello.Capabilities = protocol.AllCapabilities &^ e.tuning.DisabledCapabilities
 	hello.HasOnDemandNodes = database.HasOnDemandNodes()
 	hello.KeepsHistory = options.Role != tabletRole && database.KeepsHistory()
-	hello.NeedsWholeIDs = database.NeedsWholeIDs()
+	hello.NeedsWholeIDs, hello.RestoreTime = database.NeedsWholeIDs(), database.GetRestoreTime()
 	epochs := database.Epochs()
 	for _, epoch := range epochs[max(0, len(epochs)-protocol.MaxEpochs):] {
 		hello.Epochs = append(hello.Epochs, protocol.Epoch(epoch))
@@ -191,6 +191,9 @@ func (s *session) answerHello(ctx context.Context, proposal *protocol.Proposal) 
 		return err
 	}
 	local.HasSeenOtherDisk = s.options.HasSeenOtherDisk != nil && s.options.HasSeenOtherDisk()
+	if s.hasMissedRestore() {
+		proposal = nil
+	}
 	local.Hint, s.readerSession = s.translateProposal(proposal), s.newReaderSession(proposal)
 	if err := s.adviseManifest(proposal); err != nil {
 		return err

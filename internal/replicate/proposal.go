@@ -152,6 +152,12 @@ func (s *session) selectCheckpoint() (c *checkpoint, request *protocol.PushReque
 	if p := s.proposal; p != nil {
 		*request, index = p.message.Request, p.message.Select(s.peer.Epochs)
 	}
+	if s.isClient && s.hasMissedRestore() {
+		index = -1
+		if c, err = s.loadRestartedCheckpoint(); err != nil {
+			return nil, nil, err
+		}
+	}
 	if index >= 0 {
 		// The server may be sending from this position already, so a newer stored one must not replace it.
 		c, request = s.proposal.checkpoints[index], s.proposal.message.BuildSubscribe(index).Push

@@ -83,7 +83,7 @@ func (x *blobIndex) load(d *Database) error {
 			return err
 		}
 	}
-	return errors.Join(d.loadRollbackTime(), d.loadBackupState(), d.loadMissingMarkers(), d.loadUnuploadedMarkers())
+	return errors.Join(d.loadRollbackTime(), d.loadRestoreTime(), d.loadBackupState(), d.loadMissingMarkers(), d.loadUnuploadedMarkers())
 }
 
 // setPhase, setCandidate, deleteCandidate and addFileBytes require the commit lock, and that batch is applied.

@@ -73,6 +73,8 @@ type Database struct {
 	localWriteCount atomic.Uint64
 	// hadNoLocalDocument is set once a scan of NeedsWholeIDs has found none.
 	hadNoLocalDocument atomic.Bool
+	// restoreSeconds mirrors restoreTimeKey, which every session reads.
+	restoreSeconds atomic.Uint32
 }
 
 func (s *Store) loadDatabase(e *engine, name string, space layout.Keyspace) (*Database, error) {

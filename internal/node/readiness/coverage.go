@@ -18,7 +18,7 @@ const lostCredentialsName = "*lost"
 // needsDepots also holds for a hub with an empty disk, which would otherwise vouch for the peer that it has copied.
 func (m *Machine) needsDepots() bool {
 	isIntact := !m.hasLostData && !m.isEmpty && !m.isCopy && m.hasCaughtUp
-	return m.config.Role == RoleHub && !isIntact && !m.hasCompleteSource() && slices.Contains(m.computeCoverage().Closed, lostCredentialsName)
+	return m.config.Role == RoleHub && !isIntact && !m.HasCompleteSource() && slices.Contains(m.computeCoverage().Closed, lostCredentialsName)
 }
 
 func (m *Machine) computeCoverage() Coverage {
@@ -93,5 +93,5 @@ func (m *Machine) isCaughtUp() bool {
 		return false
 	}
 	hasEveryHub := m.hasPulledEverySource() && !slices.ContainsFunc(m.computeCoverage().Awaited, m.isStillAwaited)
-	return m.hasCompleteSource() || hasEveryHub && (len(m.sources) == 0 || m.hasSource((*source).isIncomplete))
+	return m.HasCompleteSource() || hasEveryHub && (len(m.sources) == 0 || m.hasSource((*source).isIncomplete))
 }

@@ -16,7 +16,7 @@ func (OtherReplicasUploaded) apply(m *Machine) { m.otherReplicas.hasEnded = true
 type otherReplicaWait struct{ hasStarted, hasEnded bool }
 
 func (m *Machine) needsOtherReplicas() bool {
-	return m.config.IsShardReplica && m.phase == phaseRecovering && !m.hasCompleteSource() && !m.otherReplicas.hasEnded
+	return m.config.IsShardReplica && m.phase == phaseRecovering && !m.HasCompleteSource() && !m.otherReplicas.hasEnded
 }
 
 func (m *Machine) awaitOtherReplicas() {

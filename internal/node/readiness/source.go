@@ -83,7 +83,8 @@ func (m *Machine) hasContact(expected contact) bool {
 	return m.hasSource(func(s *source) bool { return s.contact == expected })
 }
 
-func (m *Machine) hasCompleteSource() bool {
+// HasCompleteSource tells whether a complete server has delivered.
+func (m *Machine) HasCompleteSource() bool {
 	return m.hasSource(func(s *source) bool { return s.isComplete })
 }
 

@@ -240,7 +240,7 @@ func (m *Machine) advanceWitnessWait() {
 	}
 	hasPeerData := m.hasSource((*source).isIncomplete)
 	hasEveryPeer := hasPeerData && !m.hasSource(func(s *source) bool { return !s.isIncomplete() })
-	hasCompletePeer := m.hasCompleteSource() || w.hasCompleteUpload
+	hasCompletePeer := m.HasCompleteSource() || w.hasCompleteUpload
 	// A peer's Hello has evidence of an old disk that its report, which needs an earlier session of its own, may lack.
 	hasEvidence := len(m.sources) == 0 || m.hasSource(func(s *source) bool { return s.contact >= contactEstablished })
 	switch wait := m.computeSharedWait(); {
@@ -268,7 +268,7 @@ func (m *Machine) endWitnessWait() {
 func (m *Machine) explainWitnessWait() string {
 	wait := m.computeSharedWait()
 	reason := "has restarted, and waits for another hub or a depot to show that its disk is current"
-	if wait.isDiskOld && (len(wait.absentNames) == 0 || m.hasCompleteSource()) {
+	if wait.isDiskOld && (len(wait.absentNames) == 0 || m.HasCompleteSource()) {
 		reason = "is old or empty, and waits for the uploads of the depots that reach it"
 	} else if wait.isDiskOld {
 		reason = fmt.Sprintf("is old, and waits for another hub or for the uploads of %d of its %d depots", len(wait.absentNames), wait.depotCount)
