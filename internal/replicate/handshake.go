@@ -191,10 +191,11 @@ func (s *session) answerHello(ctx context.Context, proposal *protocol.Proposal) 
 		return err
 	}
 	local.HasSeenOtherDisk = s.options.HasSeenOtherDisk != nil && s.options.HasSeenOtherDisk()
+	s.readerSession = s.newReaderSession(proposal)
 	if s.hasMissedRestore() {
 		proposal = nil
 	}
-	local.Hint, s.readerSession = s.translateProposal(proposal), s.newReaderSession(proposal)
+	local.Hint = s.translateProposal(proposal)
 	if err := s.adviseManifest(proposal); err != nil {
 		return err
 	}
