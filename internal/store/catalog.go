@@ -151,6 +151,14 @@ func (s *Store) DatabaseNames() []string {
 
 // updateCatalog runs update on a copy of the current catalog snapshot, and installs the copy on success.
 func (s *Store) updateCatalog(update func(*catalogSnapshot) error) error {
+	return s.updateCatalogAndCopy(func(g *catalogSnapshot) error {
+		g.engine.cachedCatalogCopy = nil
+		return update(g)
+	}, (*engine).encodeCatalogCopy)
+}
+
+// updateCatalogAndCopy is updateCatalog with the function that encodes the catalogCopy after update.
+func (s *Store) updateCatalogAndCopy(update func(*catalogSnapshot) error, encodeCopy func(*engine) ([]byte, error)) error {
 	s.catalogSemaphore <- struct{}{}
 	defer func() { <-s.catalogSemaphore }()
 	next := *s.current.Load()
@@ -162,14 +170,14 @@ func (s *Store) updateCatalog(update func(*catalogSnapshot) error) error {
 		return err
 	}
 	s.current.Store(&next)
-	_ = next.engine.saveCatalogCopy() // the update is durable, and the next engine writes the copy
+	_ = next.engine.saveCatalogCopy(encodeCopy(next.engine)) // the update is durable, and the next engine writes the copy
 	return nil
 }
 
 // CreateDatabase durably creates an empty database.
 func (s *Store) CreateDatabase(name string) (*Database, error) {
 	var d *Database
-	err := s.updateCatalog(func(g *catalogSnapshot) error {
+	err := s.updateCatalogAndCopy(func(g *catalogSnapshot) error {
 		if _, err := g.findDatabase(name); err == nil {
 			return fmt.Errorf("%w: %q", ErrDatabaseExists, name)
 		} else if !errors.Is(err, ErrDatabaseNotFound) {
@@ -195,7 +203,7 @@ func (s *Store) CreateDatabase(name string) (*Database, error) {
 		}
 		d.collector.start()
 		return nil
-	})
+	}, func(e *engine) ([]byte, error) { return e.encodeCatalogCopyAfterCreation(d) })
 	if err != nil {
 		return nil, err
 	}

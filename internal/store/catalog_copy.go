@@ -3,9 +3,12 @@ package store
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/portmere/coppice/internal/store/kv"
 	"github.com/portmere/coppice/internal/store/layout"
@@ -28,10 +31,34 @@ var redundantMetadataKeys = []string{LinkSettingsKey, RenewedTokenKey, PublicKey
 
 // A catalogCopy holds what a node needs to upload its salvaged edits, whichever table it loses. It is
 // written after the keys that it copies, so a crash can leave it one change behind until the next open.
-type catalogCopy struct {
-	NextKeyspace layout.Keyspace                  `json:"next_number"`
-	Databases    map[layout.Keyspace]databaseCopy `json:"databases"`
-	Profile      *StoredProfile                   `json:"profile,omitzero"`
+type catalogCopy catalogFile[map[layout.Keyspace]databaseCopy]
+
+// A catalogFile has the members of a catalogCopy, with its databases decoded or encoded.
+type catalogFile[T any] struct {
+	NextKeyspace layout.Keyspace `json:"next_number"`
+	Databases    T               `json:"databases"`
+	Profile      *StoredProfile  `json:"profile,omitzero"`
+}
+
+// An encodedCatalogCopy lists its databases by ascending keyspace, so that a new one is appended.
+type encodedCatalogCopy catalogFile[jsontext.Value]
+
+// appendDatabase requires that space exceeds the keyspaces in c.Databases.
+func (c *encodedCatalogCopy) appendDatabase(space layout.Keyspace, database databaseCopy) error {
+	encoded, err := json.Marshal(database, json.Deterministic(true))
+	members := c.Databases[:len(c.Databases)-len("}")]
+	if len(members) > len("{") {
+		members = append(members, ',')
+	}
+	c.Databases = fmt.Appendf(members, `"%d":%s}`, uint64(space), encoded)
+	return err
+}
+
+func (c *encodedCatalogCopy) encodeWithChecksum() ([]byte, error) {
+	content, err := json.Marshal(c, jsontext.AllowDuplicateNames(true)) // The check would hash every keyspace.
+	sealed := append(make([]byte, layout.ChecksumLength), content...)
+	layout.SealChecksum(sealed)
+	return sealed, err
 }
 
 type databaseCopy struct {
@@ -67,13 +94,12 @@ func (e *engine) refreshCatalogCopy() error {
 	} else if err != nil {
 		return err
 	}
-	return e.saveCatalogCopy()
+	return e.saveCatalogCopy(e.encodeCatalogCopy())
 }
 
-// saveCatalogCopy requires catalogSemaphore. An error ends the engine, and the next one tries again.
-func (e *engine) saveCatalogCopy() error {
+// saveCatalogCopy requires catalogSemaphore. An error, or err from encoding sealed, ends the engine, and the next one tries again.
+func (e *engine) saveCatalogCopy(sealed []byte, err error) error {
 	directory := e.store.getDataDirectory()
-	sealed, err := e.encodeCatalogCopy()
 	if previous, _ := directory.ReadFile(catalogFileName); err == nil && !bytes.Equal(previous, sealed) {
 		err = kv.ClassifyError(directory.ReplaceFile(catalogFileName, sealed))
 	}
@@ -103,15 +129,43 @@ func (e *engine) buildCatalogCopy() (catalogCopy, error) {
 	}))
 }
 
+// encodeCatalogCopy reads all databases, and leaves e.cachedCatalogCopy as it is.
 func (e *engine) encodeCatalogCopy() ([]byte, error) {
+	encoded, err := e.buildEncodedCatalogCopy()
+	if err != nil {
+		return nil, err
+	}
+	return encoded.encodeWithChecksum()
+}
+
+func (e *engine) buildEncodedCatalogCopy() (*encodedCatalogCopy, error) {
 	current, err := e.buildCatalogCopy()
 	if err != nil {
 		return nil, err
 	}
-	content, err := json.Marshal(current, json.Deterministic(true))
-	sealed := append(make([]byte, layout.ChecksumLength), content...)
-	layout.SealChecksum(sealed)
-	return sealed, err
+	encoded := &encodedCatalogCopy{current.NextKeyspace, jsontext.Value("{}"), current.Profile}
+	for _, space := range slices.Sorted(maps.Keys(current.Databases)) {
+		if err := encoded.appendDatabase(space, current.Databases[space]); err != nil {
+			return nil, err
+		}
+	}
+	return encoded, nil
+}
+
+// encodeCatalogCopyAfterCreation is encodeCatalogCopy after an update that has only created d.
+// It reads the other databases only if the previous update was not a creation too.
+func (e *engine) encodeCatalogCopyAfterCreation(d *Database) (_ []byte, err error) {
+	encoded := e.cachedCatalogCopy
+	if e.cachedCatalogCopy = nil; encoded == nil {
+		encoded, err = e.buildEncodedCatalogCopy()
+	} else if encoded.NextKeyspace, err = e.findUnusedKeyspace(); err == nil {
+		err = encoded.appendDatabase(d.space, databaseCopy{Name: d.name})
+	}
+	if err != nil {
+		return nil, err
+	}
+	e.cachedCatalogCopy = encoded
+	return encoded.encodeWithChecksum()
 }
 
 // copyRedundantMetadata follows the commit of entries. Every update of the catalog saves the copy.

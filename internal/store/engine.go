@@ -32,6 +32,8 @@ type engine struct {
 	// ballastWake and peakLogBytes, the largest unflushed log since the engine was idle, belong to runBallastAdjustments.
 	ballastWake  chan struct{}
 	peakLogBytes atomic.Uint64
+	// cachedCatalogCopy is nil unless the latest update of the catalog was a creation. It requires catalogSemaphore.
+	cachedCatalogCopy *encodedCatalogCopy
 }
 
 // openEngine opens the engine in directoryName, read-only if readOnlyCause is not nil.
