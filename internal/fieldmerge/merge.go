@@ -190,8 +190,37 @@ func (m *Merger) BuildContent() Content {
 			content.Attachments = append(content.Attachments, *attachment)
 		}
 	}
-	slices.SortFunc(content.Attachments, func(a, b revtree.Attachment) int { return strings.Compare(a.Name, b.Name) })
+	sortAttachments(content.Attachments)
 	return content
+}
+
+// BuildProjection is BuildContent without the members and attachments that base, winner and loser all lack, where
+// ListChanges(base, result, loser) would list them by themselves. So its cost does not grow with the additions of earlier losers.
+func (m *Merger) BuildProjection(base, winner, loser Content) Content {
+	content := Content{Body: m.policy.root.projectValue(&m.body, &node{value: base.Body}, &node{value: winner.Body}, &node{value: loser.Body})}
+	for name := range newAttachmentSet(slices.Concat(base.Attachments, winner.Attachments, loser.Attachments)) {
+		if attachment := m.attachments[name]; attachment != nil {
+			content.Attachments = append(content.Attachments, *attachment)
+		}
+	}
+	sortAttachments(content.Attachments)
+	return content
+}
+
+func (n *ruleNode) projectValue(merged, base, winner, loser *node) []byte {
+	if !n.splitOperands(base, merged, loser) {
+		return merged.encode()
+	}
+	winner.split()
+	projection := node{value: merged.value, children: make(map[string]*node)}
+	for _, name := range listNames(base, winner, loser) {
+		projection.setChild(name, n.getChild(name).projectValue(merged.getChild(name), base.getChild(name), winner.getChild(name), loser.getChild(name)))
+	}
+	return projection.appendTo(nil)
+}
+
+func sortAttachments(attachments []revtree.Attachment) {
+	slices.SortFunc(attachments, func(a, b revtree.Attachment) int { return strings.Compare(a.Name, b.Name) })
 }
 
 // An attachmentSet maps names to attachments. nil means absent.

@@ -168,3 +168,33 @@ func TestMergerAndChangesAgreeWithTheReference(t *testing.T) {
 		t.Errorf("outcomes %v, expected at least 2000 of each", outcomeCounts)
 	}
 }
+
+// A projection may hide only the values that an earlier loser has added, and that base, winner and loser lack.
+func TestProjectionHasTheChangesOfTheWholeResult(t *testing.T) {
+	policy, hiddenCount := parseTestPolicy(t), 0
+	for seed := range uint64(2000) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		root := object{
+			"max": 1.0, "union": []any{4.0, 5.0}, "list": []any{object{"rank": 0.0}, 0.0},
+			"atomic": object{}, "plain": object{"other": object{}}, "files": object{"a": 1.0},
+		}
+		winner := buildTestContent(t, mutateDocument(random, root))
+		merger, winnerLookup := policy.NewMerger(winner), NewLookup(winner)
+		merger.SkipsConflicts = true
+		for range 6 {
+			ancestor := mutateDocument(random, root)
+			base, loser := buildTestContent(t, ancestor), buildTestContent(t, mutateDocument(random, ancestor))
+			isHidden := func(c Change) bool { return c.Base == nil && c.Loser == nil && winnerLookup.HasValue(c.Path, nil) }
+			all := policy.ListChanges(base, merger.BuildContent(), loser)
+			expected := slices.DeleteFunc(slices.Clone(all), isHidden)
+			hiddenCount += len(all) - len(expected)
+			if actual := policy.ListChanges(base, merger.BuildProjection(base, winner, loser), loser); len(actual)+len(expected) > 0 && !reflect.DeepEqual(actual, expected) {
+				t.Fatalf("seed %d: changes %v, expected %v", seed, actual, expected)
+			}
+			merger.MergeLoser(base, loser)
+		}
+	}
+	if hiddenCount < 1000 {
+		t.Errorf("the projections hid %d changes, expected at least 1000", hiddenCount)
+	}
+}

@@ -70,6 +70,9 @@ func (g *Graph) compareLosers(conditions Conditions, mergesLosers bool) (rows []
 			rows = append(rows, row)
 			continue
 		}
+		if len(finder.mergedLosers) > 0 {
+			content = merger.BuildProjection(base, getContent(winner), getContent(loser))
+		}
 		for _, c := range g.policy.ListChanges(base, content, getContent(loser)) {
 			change := Change{Change: c}
 			if c.IsWinnerChanged && (!mergesLosers || finder.loadLookup(winnerVertex).HasValue(c.Path, c.Winner)) {
@@ -86,7 +89,7 @@ func (g *Graph) compareLosers(conditions Conditions, mergesLosers bool) (rows []
 		if rows = append(rows, row); mergesLosers {
 			merger.MergeLoser(base, getContent(loser))
 			merged.addBranch(b)
-			content, finder.mergedLosers = merger.BuildContent(), append(finder.mergedLosers, g.vertices[loser.ID])
+			finder.mergedLosers = append(finder.mergedLosers, g.vertices[loser.ID])
 		}
 	}
 	return rows

@@ -160,6 +160,20 @@ func BenchmarkMergeOf2000Branches(b *testing.B) {
 	}
 }
 
+func TestMergeStepsAllocateInProportionToTheLeaves(t *testing.T) {
+	countAllocations := func(branchCount int) float64 {
+		hub := newMergingHub(t, branchCount, FullAccess)
+		return testing.AllocsPerRun(1, func() {
+			diff, err := hub.GetMergeSteps("a")
+			require.NoError(t, err)
+			requireEqual(t, "row count", len(diff.Rows), branchCount-1)
+		})
+	}
+	if smallCount, largeCount := countAllocations(50), countAllocations(500); largeCount > 25*smallCount {
+		t.Errorf("50 leaves took %.0f allocations and 500 took %.0f, expected at most 25 times as many", smallCount, largeCount)
+	}
+}
+
 func TestAutomaticMergeDoesNotOutlastAConcurrentDeletion(t *testing.T) {
 	hub, tablet := newMergingHub(t, 2, FullAccess), newFixture(t)
 	copyDocument(t, hub.Handle, tablet.Handle, "a", true)

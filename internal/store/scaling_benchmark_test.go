@@ -52,3 +52,14 @@ func BenchmarkScalingOfLongRevisionPaths(b *testing.B) {
 		}
 	})
 }
+
+func BenchmarkScalingOfMergeSteps(b *testing.B) {
+	scaling.MeasureRatio(b, 200, func(branchCount int) func() {
+		hub := newMergingHub(b, branchCount, FullAccess)
+		return func() {
+			diff, err := hub.GetMergeSteps("a")
+			require.NoError(b, err)
+			requireEqual(b, "row count", len(diff.Rows), branchCount-1)
+		}
+	})
+}
