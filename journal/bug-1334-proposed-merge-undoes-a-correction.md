@@ -13,4 +13,4 @@ Comparing the losers in pairs was rejected: it would still leave a second merge 
 **Tests.** `TestConsoleKeepsACorrectionInOneOfTwoLosers`, and `TestMergeStepsAgreeWithPlanMerge` on 500 random trees of three to five leaves.
 In Chromium, on 120 random trees with `max` and `union` rules, the console proposed the body of `auto_merge` for 85, and asked about the 35 that `auto_merge` left.
 
-A tester model tried deleted, foreign and wide documents. With 2,000 leaves that each add a member, `merged=true` took 3.2 s, and 0.2 s without it (one run on a busy machine).
+A tester model tried deleted, foreign and wide documents. With 2,000 leaves that each add a member, `merged=true` took 3.2 s, and 0.2 s without it (one run on a busy machine): [bug 1781](bug-1781-merged-diff-is-quadratic.md).
