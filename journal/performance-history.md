@@ -1,4 +1,4 @@
-# Performance of 0.1.0 to 0.4.0
+# Performance of earlier versions
 
 These are past runs, with the targets of their time; several targets have since been withdrawn. [docs/performance.md](../docs/performance.md) has the
 current figures. Ranges cover three runs, a single figure is a single run, and a **bold** result missed its target.
@@ -430,4 +430,169 @@ ordinary one, and the body plus 4 KB to sync), resolution (0.25 s) and scaling t
 ## The cellular storm at 64af03f3
 
 Three runs, with 0.4.0 on another VM: p50 2.13-2.18 s against 2.94-3.02, p99 3.3-3.4 s against 4.5-4.8, and hub CPU 63-74 ms against 63-68.
-The manual has three later runs of 6e3dda19, which alternated with 0.4.0. Their gain in p99 is smaller, because 0.4.0 was faster there.
+The next section has three later runs of 6e3dda19, which alternated with 0.4.0. Their gain in p99 is smaller, because 0.4.0 was faster there.
+
+## 0.6.0 before its last fixes, against 0.4.0
+
+The figures are from commit 64af03f3, built without cgo, on otherwise idle AMD EPYC VMs of 32 cores, with history off. Each benchmark checks its answers, and
+[benchmarks.md](../docs/benchmarks.md) describes the workloads. A range covers three runs, and a single figure is a single run. **Bold** misses its target.
+The VMs share their hosts, and processor time varies by up to 30% between runs.
+
+### The storm
+
+Two hubs of 4 cores, with TLS and device credentials. Each tablet pulls about 1,000 documents and pushes 30 edits, or 500. The first version is commit db8c4d3.
+
+```sh
+go run ./bench storm -scenario lan,cellular -tablets 200 -repeat 3                   # 33 a second
+go run ./bench storm -scenario checkpoint+uniform -tablets 60 -rate 20 -repeat 3
+```
+
+| | First version | 0.4.0 | 0.6.0 | Target |
+|---|---|---|---|---|
+| *`cellular`: 300 ms, 1 Mbit/s, 2% loss* | | | | |
+| p50, s | 17-19 | 2.93-2.98 | **2.12-2.17** | 1.7 |
+| p99, s | 54-62 | 4.2-4.5 | **3.1-3.3** | 2.5 |
+| KB with a checkpoint | 1,001-1,023 | 242-243 | 172-174 | |
+| Hub CPU, ms | 101-106 | 68-71 | **68-77** | 35 |
+| A new tablet has 300 orders, s | 74-85 | 2.3-3.0 | **2.9-3.5** | 3 |
+| It has all, s | 75-86 | 25-26 | 21 | |
+| *`lan`* | | | | |
+| p50; p99, ms | 228-252; 535-755 | 127-131; 275-314 | 133-147; 329-348 | |
+| Hub CPU, ms | 92-95 | 37-41 | **39-44** | 20 |
+| *`checkpoint+uniform`: the hubs do nothing else* | | | | |
+| KB | 904-905 | 227-228 | **153-154** | 130 |
+| Hub CPU, ms | 37-43 | 27-29 | **27-36** | 12 |
+| Tablet CPU, ms | 360-389 | 159-194 | **155-197** | 70 |
+| Highest RSS of a tablet, MiB | 52-53 | 61-63 | 55 | 56 |
+
+The `cellular` figures of 0.6.0 are from the later commit 6e3dda19. The versions alternated, except that `lan` of 0.4.0 and `cellular` of the first version ran on other such VMs. The third `cellular` run of the first version was stopped before its verification.
+A run has one or two new tablets; in 0.4.0 their first 300 orders are not the newest. Crews of up to 6,000 documents take a tablet to 59 MiB.
+
+- **Processor time has not improved.** Its profile is flat, and the targets need [another storage layout](catch-up-cpu.md).
+- **On the cellular link,** the download alone takes 1.2 s, beside three round trips of 0.3 s. QUIC saves half a second, and costs the hubs 16 ms.
+
+#### CouchDB
+
+In `checkpoint+uniform`, CouchDB 3.3.1 [with every advantage](../docs/benchmarks.md#couchdb) takes 546-652 ms of hub CPU and 3.2 MB per catch-up, has a p99 of 2.0-3.4 s, and leaves
+87-134 false conflicts. Within each run, Coppice serves **18 to 22 times** as many catch-ups per CPU-second. The target is 80.
+
+#### Bytes
+
+KB in both directions, from `-scenario uniform+SCENARIO -tablets 20 -new 0.1 -busy 0 -hub-cores 0 -rate 20`.
+
+| Scenario | Catch-up, 0.4.0 | 0.6.0 | First sync, 0.4.0 | 0.6.0 | Targets |
+|---|---|---|---|---|---|
+| None | 224 | 152 | 2,245 | **2,092** | First sync 1,500 |
+| `aged` | 331 | **215** | 4,205 | **3,259** | 170; 1,900 |
+| `staggered` | 180 | 114 | 2,253 | 2,096 | |
+| `rewrite` | 508 | 449 | 2,073 | 1,925 | |
+| `250B` | 138 | 67 | 382 | 247 | |
+| `50KB` | 168 | 98 | 4,675 | 4,554 | |
+
+A first sync on a fast link uses [the faster compression](first-sync-order.md), and an aged one also carries the ids of documents that have left.
+
+These ratios compare the bytes of one small experiment with and without the condition. The experiments are not part of `bench`.
+
+| Condition | 0.4.0 | 0.6.0 | Target |
+|---|---|---|---|
+| A tablet roams from a hub to a depot | 9.0 | 1.0 | 1.4 |
+| Its hub was replaced | 9.0 | 1.36 | 1.4 |
+| A live edit after 16 resolved conflicts | 6.8 | 0.9 | 1.2 |
+| A hub missed 150 edits of old documents | 18 | 1.0 | 1.5 |
+
+#### History, merges and first syncs
+
+With `-scenario uniform+SCENARIO -tablets 60 -new 0 -rate 15 -hub-cores 2`, two storms at a time on separate cores. With 60 tablets, p99 is the slowest one.
+
+| | Neither | `history` | `merge` | Target for `merge`, against `history` |
+|---|---|---|---|---|
+| `lan`: KB; p99, s | 162; 0.19 | 170; 0.20 | 173; **0.31** | 5% more; 1.15 times |
+| `lan`: hub CPU, ms | 53 | 57 | 80 | |
+| `cellular`: KB; p99, s | | 184; 3.7 | **207; 4.4** | The same |
+
+The `merge` runs verify no leaves.
+
+| Other figures | 0.6.0 | Target |
+|---|---|---|
+| Hub CPU of a first sync (`new+uniform`), [mostly compression](catch-up-cpu.md), ms | **86** | 40 |
+| Returning tablets' p99 beside as many first syncs, on one hub of 4 cores | 1.16 times | 1.3 |
+| A merge of 2,000 branches (`go test -bench MergeOf2000 ./internal/store`), ms | 61-70 | 1,000 |
+| Processor time for ten times the input (`go test -run '^$' -bench Scaling ./internal/store ./internal/replicate`): a wide resolution; long paths; refusals and edits | 13-15; 7-11; 8-9 times | 15 |
+| A page of 400,000 devices, without HTTP (`go test -bench PageOf ./internal/node/devices`), ms | 290 | 1,000 |
+
+### Failover
+
+4,000 connected tablets make 100 edits a second, and one of two hubs fails. A crew has 100 documents. The tablets share one process, and the machine with the hubs.
+The versions did not alternate. `slow-disk` and `starve` ran twice, and the rows below the faults cover all ten runs.
+
+```sh
+go run ./bench connected -tablets 4000 -duration 4s -fault FAULT -site-directory /dev/shm
+```
+
+| | 0.4.0 | 0.6.0 | Target |
+|---|---|---|---|
+| Tablet to tablet p99, s: `kill` | 0.92 | 0.01-0.02 | 0.5 |
+| `pause` | 17, built with cgo | 0.23-0.29 | 0.5 |
+| `slow-disk` | Edits missing after 60 s | 0.50-0.53 | 1 |
+| `starve` | 0.68 | 0.18-0.25 | 1 |
+| Without a fault: that p99, ms | 8-9 | 8-20 | |
+| Hub CPU per edit, ms | 3.5-3.6 | 3.6-**4.9**; median 4.1 | 1.25 times |
+| Live heap and stack per tablet, KiB | 36 | 48-**66**; median 60 | 64 |
+| All reconnect within 6 s: catch-up p99, s | 0.13-0.29 | 0.15-6.3; median 0.53 | |
+| Sessions or dials that fail without a fault | 0-15 | 2-538; median 50 | |
+
+**A mass reconnect is slower than in 0.4.0,** and more tablets leave a hub that is only busy. The worst runs were those in which the VM waited most for its host.
+
+In the storm of 60 tablets above, a fault may add 1 s to the catch-up p99 of 0.19 s. It is 0.37 s with `kill-hub`. At 10 tablets a second on a busy machine, it is 0.6-0.8 s with `paused-hub`,
+0.8-**1.6 s** with `starved-hub` and 0.5-1.0 s with `slow-disk`, apart from one run of **15 s** in which both hubs stalled before the fault.
+With `throttled-hub` and hubs of one core near their joint capacity, it is **1.6-2.3 s** against a target of 1 s. [The journal](load-balancing.md) has the runs.
+
+### The HTTP API
+
+The server has 8 cores and 100,000 documents, and the load has 8 others. Single requests use 64 connections, and bulk requests 16. The versions alternated.
+The target here and in the next two sections is at most 15% worse than 0.4.0.
+
+```sh
+taskset -c 24-31 go run ./bench api -server-cores 16-23 -duration 2s
+```
+
+| Thousands a second | 0.4.0 | 0.6.0 |
+|---|---|---|
+| Durable PUT, new documents; updates | 25-27; 23-25 | 23-27; 22-25 |
+| GET, uniform; Zipf | 82-98; 121-134 | 82-88; 123-134 |
+| `_bulk_docs`, documents | 92-94 | 82-87 |
+| `_revs_diff`, rows | 1,430-1,530 | **810-930** |
+| `_bulk_get`, documents | 990-1,030 | **650-740** |
+| `_changes`, rows | 1,540-1,930 | 1,500-1,750 |
+| Full replication, documents | 101-116 | 94-110 |
+
+Parallel bulk requests and queries are slower because [each credential's scheduler](http-isolation.md) keeps a processor idle. In return, 64 concurrent queries
+of one device on a hub of 4 cores raise the median delay of another crew's edit 1.0 to 1.1 times, instead of 29 times. The target is 1.5.
+
+### Queries
+
+The same runs. The index has a status and a timestamp.
+
+| Per second | 0.4.0 | 0.6.0 |
+|---|---|---|
+| Index build, thousand documents | 118-150 | 116-152 |
+| `_find` of 50 documents, one connection | 820-950 | 780-970 |
+| The same, 16 connections | 6,350-6,810 | **3,730-4,130** |
+| Scan that matches a day, thousand documents | 700-760 | 620-660 |
+| Scan that matches everything, thousand documents | 248-274 | 209-235 |
+
+### Documents with 2,000 branches
+
+Meanwhile, on the other cores. In `recent`, five-edit branches fork from the last 100 of 900 generations.
+
+```sh
+taskset -c 8-15 go run ./bench wide -server-cores 0-7 -shapes siblings,recent
+```
+
+| Seconds: `siblings`; `recent` | 0.4.0 | 0.6.0 |
+|---|---|---|
+| Add them one request at a time | 3.3-3.6; 3.5-3.6 | 2.8-3.5; 3.1-3.4 |
+| Replicate to an empty node | 0.21-0.28; 0.27-0.32 | 0.15-0.24; 0.21-0.26 |
+| Resolve all in one request | 0.07-0.08; 0.06-0.09 | **0.07-0.12**; 0.07-0.08 |
+
+One edit of such a document takes 1.01 to 1.12 times as long as an ordinary one.

@@ -1,0 +1,38 @@
+# What the fixes of 0.6.0 cost
+
+Commit dc4ce88c ran alternately with 5c3bcd0d (0.5.0), with seeds 1 to 3, on otherwise idle VMs of 32 cores. Both versions used the benchmark of dc4ce88c.
+[docs/performance.md](../docs/performance.md) has the commands and ranges. No run of Coppice had a violation. The fixes after dc4ce88c are not measured here.
+
+| Median of three runs | 0.5.0 | dc4ce88c |
+|---|---|---|
+| `cellular`: p50; p99, s | 2.96; 4.37 | 2.16; 3.77 |
+| `cellular`: hub CPU; tablet CPU, ms | 65; 327 | 68; 281 |
+| `lan`: p50; p99, ms | 141; 323 | 136; 287 |
+| `lan`: hub CPU; tablet CPU, ms | 42; 268 | 41; 217 |
+| `checkpoint+uniform`: KB; hub CPU; tablet CPU, ms | 227; 27; 181 | 154; 28; 188 |
+| Set-up of those `lan` and `cellular` storms, six runs: load; first syncs and edits, s | 3.1; 11.4 | 4.8; 14.4 |
+| `_revs_diff`; `_bulk_get`; `_changes`, thousands a second | 1,564; 1,110; 1,813 | 844; 702; 1,495 |
+| `_find` on 16 connections, a second | 6,083 | 3,719 |
+| Scan that matches a day; everything, thousand documents a second | 702; 240 | 580; 150 |
+
+The catch-up has lost nothing. The set-up and bulk reads have.
+
+## The last 78 commits
+
+The first three `cellular` runs had a p99 of 3.2, 4.0 and 3.8 s, where earlier commits had 3.1-3.3 s, and one roaming tablet took 5.7 s. That looked like a regression, so dc4ce88c also alternated with a3e647b6.
+It was none: with 200 tablets and random loss, p99 is the second slowest tablet.
+
+| Seeds 1, 2, 3 | a3e647b6 | dc4ce88c |
+|---|---|---|
+| p50, s | 2.13, 2.21, 2.15 | 2.16, 2.17, 2.20 |
+| p99, s | 3.43, 3.22, 3.83 | 3.01, 3.21, 3.44 |
+| KB with a checkpoint | 173, 175, 176 | 174, 176, 176 |
+| Hub CPU, ms | 74, 72, 73 | 70, 75, 69 |
+
+## Open
+
+- **A scan that matches everything** has slowed since [the earlier figures](performance-history.md#queries) of 209-235 thousand documents a second. On a busy machine, a3e647b6 takes as much processor time for it as dc4ce88c.
+  The likely cause is the fix of bug 1281, which reduced a page from 2 MiB to 256 KiB. That commit was not timed by itself.
+- **`aged`** with 10 tablets, beside eleven other storms, did not end within 150 s. That of 0.5.0 did, with 331 KB for a catch-up and 4,152 KB for a first sync. The slower phase was not identified.
+- The slower load of a storm's documents was not profiled.
+- With `slow-disk` and `starve`, tablet to tablet p99 was 0.77 and 0.45 s, against 0.50-0.53 and 0.18-0.25 s [earlier](performance-history.md#failover). Each ran once, and both meet the target.
