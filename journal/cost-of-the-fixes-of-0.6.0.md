@@ -10,12 +10,12 @@ Commit dc4ce88c ran alternately with 5c3bcd0d (0.5.0), with seeds 1 to 3, on oth
 | `lan`: p50; p99, ms | 141; 323 | 136; 287 |
 | `lan`: hub CPU; tablet CPU, ms | 42; 268 | 41; 217 |
 | `checkpoint+uniform`: KB; hub CPU; tablet CPU, ms | 227; 27; 181 | 154; 28; 188 |
-| Set-up of those `lan` and `cellular` storms, six runs: load; first syncs and edits, s | 3.1; 11.4 | 4.8; 14.4 |
+| Set-up of those `lan` and `cellular` storms, six runs: load; first syncs and edits, s | 3.1; 11.4 | 4.9; 14.4 |
 | `_revs_diff`; `_bulk_get`; `_changes`, thousands a second | 1,564; 1,110; 1,813 | 844; 702; 1,495 |
 | `_find` on 16 connections, a second | 6,083 | 3,719 |
 | Scan that matches a day; everything, thousand documents a second | 702; 240 | 580; 150 |
 
-The catch-up has lost nothing. The set-up and bulk reads have.
+No median of the catch-up is worse than the range of 0.5.0. The set-up and the bulk reads are slower.
 
 ## The last 78 commits
 
