@@ -29,10 +29,14 @@ It was none: with 200 tablets and random loss, p99 is the second slowest tablet.
 | KB with a checkpoint | 173, 175, 176 | 174, 176, 176 |
 | Hub CPU, ms | 74, 72, 73 | 70, 75, 69 |
 
+## Large query results
+
+A scan that matches everything had slowed since [the earlier figures](performance-history.md#queries) of 209-235 thousand documents a second. The cause is commit 1279c7ec, the fix of [bug 1281](bug-1281-stalled-queries-hold-memory.md).
+Alternating with its parent, in `bench api -phases scan`, it reads 126, 135 and 75 thousand a second, against 195, 192 and 205; the VM waited for its host in the run of 75.
+A page now has 256 KiB instead of 2 MiB, and each starts its parallel readers again. That bounds the memory of stalled responses, so it stays.
+
 ## Open
 
-- **A scan that matches everything** has slowed since [the earlier figures](performance-history.md#queries) of 209-235 thousand documents a second. On a busy machine, a3e647b6 takes as much processor time for it as dc4ce88c.
-  The likely cause is the fix of bug 1281, which reduced a page from 2 MiB to 256 KiB. That commit was not timed by itself.
 - **`aged`** with 10 tablets, beside eleven other storms, did not end within 150 s. That of 0.5.0 did, with 331 KB for a catch-up and 4,152 KB for a first sync. The slower phase was not identified.
 - The slower load of a storm's documents was not profiled.
 - With `slow-disk` and `starve`, tablet to tablet p99 was 0.77 and 0.45 s, against 0.50-0.53 and 0.18-0.25 s [earlier](performance-history.md#failover). Each ran once, and both meet the target.
