@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/internal/cluster"
@@ -28,11 +29,13 @@ func (f *shardedFleet) addNodes(rows string, nodes ...*cluster.Node) {
 	}
 }
 
+func hasServer(status node.SyncStatus, servers []*cluster.Node) bool {
+	return slices.ContainsFunc(servers, func(server *cluster.Node) bool { return server.URL() == status.Server })
+}
+
 func (f *shardedFleet) waitForServer(n *cluster.Node, servers ...*cluster.Node) {
 	f.t.Helper()
-	f.waitForSyncStatus(n, func(status node.SyncStatus) bool {
-		return status.CaughtUp && slices.ContainsFunc(servers, func(server *cluster.Node) bool { return server.URL() == status.Server })
-	})
+	f.waitForSyncStatus(n, func(status node.SyncStatus) bool { return status.CaughtUp && hasServer(status, servers) })
 }
 
 func TestGatewaysHoldTheChannelsOfLaterCredentials(t *testing.T) {
@@ -83,13 +86,22 @@ func TestDrainedGatewaysAreReplacedWhileDevicesWork(t *testing.T) {
 	f.addNodes(rows, newPair...)
 	stopWriters := f.startWriters(f.tablet1)
 	f.runOn(f.hubs[0], "", "gateway", "drain", "pair-0")
-	f.waitForServer(f.depot, newPair...)
+	// The depot need never be caught up while its tablet writes, but it must exchange all earlier changes with the new pair.
+	var moveTime time.Time
+	f.waitForSyncStatus(f.depot, func(status node.SyncStatus) bool {
+		usesNewPair := status.Connected && hasServer(status, newPair)
+		if usesNewPair && moveTime.IsZero() {
+			moveTime = time.Now()
+		}
+		return usesNewPair && status.LastComplete.After(moveTime)
+	})
 	for _, gateway := range oldPair {
 		f.waitForSyncStatus(gateway, func(status node.SyncStatus) bool { return status.CaughtUp })
 		f.waitForLeaves(gateway, f.ids[0])
 		require.NoError(t, gateway.Kill())
 	}
 	f.expectDocuments(stopWriters(), f.hubs[1], newPair[0], newPair[1])
+	f.waitForServer(f.depot, newPair...)
 
 	// A tablet that is offline during its assignment keeps its edit, and the depot's tablet has the new gateways behind its depot.
 	f.setOnline(f.tablet2, false)
