@@ -7,11 +7,11 @@ var errLiveLeafFailed = errors.New("the tombstone would delete the document, bec
 // A leafSummary holds what decides when a revision is copied.
 type leafSummary struct {
 	id                        string
-	isDeleted, hasAttachments bool
+	isDeleted, isWrittenAlone bool
 }
 
 // copyLiveLeavesFirst calls copyBatch with revisions, which must include each live leaf of their documents that is
-// still to be copied. copyBatch writes those without attachments together, and then each of the others.
+// still to be copied. copyBatch writes those without isWrittenAlone together, and then each of the others.
 //
 // A tombstone that arrives before the winner deletes the document, and the winner then opens a delete conflict. So it waits
 // for a second call unless it shares a write with every live leaf. After a failure, copyBatch must withhold it if no live leaf would remain.
@@ -22,7 +22,7 @@ func copyLiveLeavesFirst[T any](revisions []T, summarize func(T) leafSummary, ma
 		hasSeparateWrite[id] = true
 	}
 	for _, revision := range revisions {
-		if leaf := summarize(revision); leaf.hasAttachments || mayRefuse && !leaf.isDeleted {
+		if leaf := summarize(revision); leaf.isWrittenAlone || mayRefuse && !leaf.isDeleted {
 			hasSeparateWrite[leaf.id] = true
 		}
 	}

@@ -185,7 +185,6 @@ func newChannelEdit(parent revtree.RevisionID, channel string) store.Edit {
 }
 
 func TestCopiedReassignmentHoldsBesideAFormerCrewsLosingEdit(t *testing.T) {
-	knownbug.ExpectFailure(t, 1635, `the order has the channels ["former"]`)
 	f := newFixture(t, false)
 	root := writeEdits(t, f.source, newChannelEdit(revtree.RevisionID{}, "former"))
 	moved := writeEdits(t, f.source, newChannelEdit(root, "crew"))

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -20,29 +21,39 @@ import (
 )
 
 func (p *puller) storeRevisions(ctx context.Context, revisions []document.Parsed, result *pageResult) error {
+	isForked := p.findForkedIDs(revisions)
 	summarize := func(revision document.Parsed) leafSummary {
-		return leafSummary{revision.ID, revision.Deleted, len(revision.Attachments) > 0}
+		return leafSummary{revision.ID, revision.Deleted, len(revision.Attachments) > 0 || isForked[revision.ID]}
 	}
-	return copyLiveLeavesFirst(revisions, summarize, false, result, func(batch []document.Parsed) error { return p.storeBatch(ctx, batch, result) })
+	return copyLiveLeavesFirst(revisions, summarize, false, result, func(batch []document.Parsed) error { return p.storeBatch(ctx, batch, isForked, result) })
 }
 
-// storeBatch writes the revisions without attachments in one batch, and then each of the others
-// as soon as its attachments have arrived.
-func (p *puller) storeBatch(ctx context.Context, revisions []document.Parsed, result *pageResult) error {
+// storeBatch writes the revisions without attachments in one batch, and then each of the others as soon as its attachments have arrived.
+// The live leaves of a document in isForked are written one by one, in the order of the feed, which lists the winner first.
+func (p *puller) storeBatch(ctx context.Context, revisions []document.Parsed, isForked map[string]bool, result *pageResult) error {
 	var edits []store.Edit
-	var withAttachments []*document.Parsed
+	var sequences [][]*document.Parsed
+	forkedLeaves := map[string][]*document.Parsed{}
 	for index := range revisions {
-		if revision := &revisions[index]; len(revision.Attachments) > 0 {
-			withAttachments = append(withAttachments, revision)
-		} else {
+		switch revision := &revisions[index]; {
+		case isForked[revision.ID] && !revision.Deleted:
+			forkedLeaves[revision.ID] = append(forkedLeaves[revision.ID], revision)
+		case len(revision.Attachments) > 0:
+			sequences = append(sequences, []*document.Parsed{revision})
+		default:
 			edits = append(edits, newEdit(revision))
 		}
 	}
 	if err := p.writeEdits(edits, result); err != nil {
 		return err
 	}
-	return runTransfers(ctx, p.transfers, withAttachments, func(ctx context.Context, revision *document.Parsed) error {
-		return result.recordRefusal(revision.ID, revision.Path[0].String(), p.storeWithAttachments(ctx, revision, result))
+	return runTransfers(ctx, p.transfers, slices.AppendSeq(sequences, maps.Values(forkedLeaves)), func(ctx context.Context, sequence []*document.Parsed) error {
+		for _, revision := range sequence {
+			if err := result.recordRefusal(revision.ID, revision.Path[0].String(), p.storeWithAttachments(ctx, revision, result)); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 }
 
@@ -114,6 +125,9 @@ func (p *puller) storeWithAttachments(ctx context.Context, revision *document.Pa
 		})
 	}
 	slices.SortFunc(replicated.Attachments, func(a, b revtree.Attachment) int { return strings.Compare(a.Name, b.Name) })
+	if replicated.HasFormerChannels, err = p.hasFormerChannels(ctx, revision); err != nil {
+		return err
+	}
 	return p.writeEdits([]store.Edit{replicated}, result)
 }
 

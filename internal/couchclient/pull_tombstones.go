@@ -142,7 +142,7 @@ func (p *puller) copyDeletedChannels(ctx context.Context, source page, result *p
 		if parent, err := document.Parse(data); err == nil && parent.Revision.String() == reference.Revision && len(revtree.SubtractChannels(parent.Channels, channelsByID[id])) > 0 {
 			channelsByID[id] = revtree.UnionChannels(channelsByID[id], parent.Channels)
 			edits = append(edits, store.Edit{ID: id, Path: []revtree.RevisionID{parent.Revision}, Body: parent.Body, Channels: parent.Channels})
-		} else if (cause.StatusCode != 0 || cause.Kind == shardErrorKind) && !hasFailed[id] {
+		} else if isReadFailure(cause) && !hasFailed[id] {
 			hasFailed[id] = true
 			result.addFailure(id, winners[id], errors.New("the source cannot supply the deleted revision's channels: "+cause.Kind+": "+cause.Reason))
 		}

@@ -7,6 +7,8 @@ type Leaf struct {
 	Revision  Revision
 	Channels  []string
 	IsDeleted bool
+	// HasFormerChannels tells that the copy from a stock peer has found that another branch holds, so the leaf is no move.
+	HasFormerChannels bool
 	// Ancestors is the known path of the leaf, parent first, with consecutive generations. Push.StoredLeaves need none.
 	Ancestors []Revision
 }
@@ -47,7 +49,7 @@ func inferRequests(stored State, push Push) []Assignment {
 // isStockMove reports whether leaf is live and changes the channels of the stored leaf that it extends. If it extends none,
 // no stored leaf may have its channels, and it must name a new channel or descend from the current assignment's revision.
 func isStockMove(stored State, storedLeaves []Leaf, leaf Leaf) bool {
-	if leaf.IsDeleted {
+	if leaf.IsDeleted || leaf.HasFormerChannels {
 		return false
 	}
 	hasEqualChannels := func(other Leaf) bool { return !other.IsDeleted && slices.Equal(other.Channels, leaf.Channels) }
@@ -61,7 +63,11 @@ func isStockMove(stored State, storedLeaves []Leaf, leaf Leaf) bool {
 // addFormerChannel returns stored with a channel of sender in its history, if push forks before the revision with which
 // an administrator has copied the document from a stock peer. That peer did not tell the former channels, and only a former
 // holder has such a revision id, or a reader, which gains nothing. The history grants no read of a body.
+// An administrator's copy adds the channels of a leaf with HasFormerChannels, whose readers may continue that branch.
 func addFormerChannel(stored State, sender Access, push Push) State {
+	if stored.IsAssigned() && len(push.NewLeaves) > 0 && push.NewLeaves[0].HasFormerChannels && sender.isFull() {
+		stored.History = uniteChannels(stored.History, push.NewLeaves[0].Channels)
+	}
 	if !stored.IsAssigned() || len(push.NewLeaves) == 0 || sender.isReaderOrCreator(stored) {
 		return stored
 	}

@@ -14,6 +14,7 @@ func (h *Handle) routeStockEdit(t *transaction, c *change, edit *Edit, added *re
 	stored, push := c.state.Routing(), routing.Push{Kind: routing.KindStock}
 	if added != nil {
 		leaf := describeLeaf(added, edit.Path)
+		leaf.HasFormerChannels = edit.HasFormerChannels
 		push.NewLeaves = []routing.Leaf{leaf}
 		push.State.Deletions = h.inferStockDeletions(t, c, edit)
 		if !h.read.MeetsHistory(c.previous.Channels) {
