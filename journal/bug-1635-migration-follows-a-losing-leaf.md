@@ -6,7 +6,23 @@
 
 **Cause.** The winner creates the document. The loser then names a channel that is new to the server, which `routing.isStockMove` takes for a move.
 
-**Open.** No fix was built. Writing the winner last, or inferring no move from the first copy, only exchanges the two cases: a reassignment that loses to five offline edits holds today.
-The leaves cannot tell which of them has changed the channels. The body of their common ancestor can, until CouchDB compacts it: a copy could read that, and write the leaves with its channels first.
+**Fix.** The copy writes the live leaves of such a document one by one. For a leaf that starts a branch with other channels, it reads the common ancestor with the leaf of the current channels.
+A leaf with the ancestor's channels has changed nothing, and is written with `HasFormerChannels`: it is no move, and its channels join the history, so that its crew's further edits are admitted.
+If the source lacks that body, a leaf from before the current assignment moves the order only as the winner. Each leaf is judged against the stored document, so a later batch or a later copy gets the same result.
 
-**Test.** `TestCopiedReassignmentHoldsBesideAFormerCrewsLosingEdit`, which is expected to fail.
+| Option that was not built | Objection |
+|---|---|
+| Write the winner last, or infer no move from the first copy | A reassignment that loses to five offline edits would no longer hold |
+| Write the leaves with the ancestor's channels first | It does not cover a loser that reaches CouchDB after the first copy |
+
+Random histories of 400 orders were copied four times from CouchDB. The table counts the conflicts that were not with the reassignment's crew, for two seeds:
+
+| CouchDB | With the loser's crew, before | After | With the winner's crew, before | After |
+|---|---|---|---|---|
+| Without compaction | 9, 8 | 0, 0 | 10, 6 | 1, 1 |
+| With its automatic compaction | 9, 8 | 0, 0 | 10, 6 | 10, 7 |
+
+**Cost.** Two more requests and a separate write for each such leaf. It is set aside while the source fails to read the ancestor.
+Without the ancestor's body, a losing reassignment no longer holds. If CouchDB later resolves a copied conflict against the current channels, a channel conflict is listed, as before.
+
+**Tests.** `TestCopiedReassignmentHoldsBesideAFormerCrewsLosingEdit`, and those of `internal/couchclient/pull_moves_test.go`.
