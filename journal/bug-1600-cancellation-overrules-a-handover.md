@@ -11,7 +11,7 @@ The former source then served again, without the writes that the target had ackn
 **Fix.** A change of the serving hub raises the slot's version to the next multiple of 65,536, so it outranks every concurrent change that is no handover.
 That order is safe for a target that saw the cancellation first: it deletes its replica only after a push to the source, which is sealed until the handover.
 
-**Cost.** A cancellation, or a drain of the target, that is concurrent with the handover has no effect on that shard. The operator repeats it. If the target was removed by force meanwhile, `shard rebalance` moves the shard.
-Before, that was so for half of the pairs of hub names.
+**Cost.** A cancellation, or a drain of the target, that is concurrent with the handover has no effect on that shard. The operator repeats it.
+Before, that was so for half of the pairs of hub names. A concurrent removal of the target was [bug 1840](bug-1840-handover-to-a-removed-hub.md).
 
 **Test.** `TestHandoverOutranksConcurrentChanges`.

@@ -93,7 +93,20 @@ func (f *shardFollower) updateReplicas() (err error) {
 			err = errors.Join(err, f.announceReadiness(shardMap, s))
 		}
 	}
-	return err
+	return errors.Join(err, f.replaceRemovedTargets(shardMap))
+}
+
+// replaceRemovedTargets starts the recovery of each shard that a merge of maps has assigned to a removed hub.
+func (f *shardFollower) replaceRemovedTargets(shardMap *shard.Map) error {
+	n := f.node
+	if shardMap.ReplaceRemovedTargets() == shardMap || shardMap.IsRemoved(n.options.Name) || !n.mayUpdateShardMap() {
+		return nil
+	}
+	return n.UpdateShardMap(func(current *shard.Map) (*shard.Map, error) { return current.ReplaceRemovedTargets(), nil })
+}
+
+func (n *Node) mayUpdateShardMap() bool {
+	return n.CheckReady(authDatabase) == nil && n.authenticator.Load() != nil
 }
 
 // updateReplicaLink requires configurationMutex.
@@ -124,7 +137,7 @@ func (f *shardFollower) announceReadiness(shardMap *shard.Map, s shard.Shard) er
 	n := f.node
 	slot, verdict := shardMap.GetSlot(s, n.options.Name), n.GetVerdict(s.QualifyName(shardMap.Database))
 	isAnnounced := slot.IsNextReady && !shardMap.IsRemoved(slot.Hub)
-	if slot.Next != n.options.Name || isAnnounced || verdict.Documents != readiness.ServeAll || verdict.Coverage != nil || n.CheckReady(authDatabase) != nil || n.authenticator.Load() == nil {
+	if slot.Next != n.options.Name || isAnnounced || verdict.Documents != readiness.ServeAll || verdict.Coverage != nil || !n.mayUpdateShardMap() {
 		return nil
 	}
 	return n.UpdateShardMap(func(current *shard.Map) (*shard.Map, error) { return current.MarkReady(s, n.options.Name), nil })

@@ -193,6 +193,19 @@ func (m *Map) Rebalance() *Map {
 	return changed
 }
 
+// ReplaceRemovedTargets evacuates each region in which a slot has a removed hub as its target. Without such a slot it returns m.
+// Only a merge leaves one: of a hub's removal with a concurrent move or handover to that hub.
+func (m *Map) ReplaceRemovedTargets() *Map {
+	changed := m
+	for _, region := range m.ListRegions() {
+		if slices.ContainsFunc(m.Slots, func(slots map[string]Slot) bool { return m.IsRemoved(slots[region].GetTarget()) }) {
+			changed = changed.clone()
+			changed.evacuate(region)
+		}
+	}
+	return changed
+}
+
 // evacuate changes m in place, so that every slot of region has an active target.
 func (m *Map) evacuate(region string) {
 	for _, s := range m.ListShards() {

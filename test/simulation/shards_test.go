@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/portmere/coppice/internal/shard"
 	"github.com/portmere/coppice/test/bubbletest"
+	"github.com/portmere/coppice/test/require"
 )
 
 // runShardScenario starts with one shard on hub0 and hub1, and afterwards requires the fleet to converge.
@@ -70,6 +72,37 @@ func TestJoiningReplicaConfirmsNoWrite(t *testing.T) {
 		time.Sleep(time.Minute)
 		if status, reply := f.hubs[1].sendRequest("", http.MethodPut, "/orders/order0?w=2", `{"channels":["crew0"]}`); status != http.StatusAccepted {
 			t.Errorf("a write with w=2 returned %d %s while the other region's active replica is down, expected 202", status, reply)
+		}
+	})
+}
+
+// Bug 1840. The other region removes the target of a move, and has not learned of the handover.
+func TestShardLeavesAHubThatWasRemovedDuringItsHandover(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
+		random := rand.New(rand.NewPCG(1, 1))
+		f := newShardFleet(newFleet(configuration{ShardCount: 1, HubCount: 4, HubTopology: peerMesh, DepotCount: 2, TabletCount: 1}, random), random)
+		defer f.stopServers()
+		source, other, target, s := f.hubs[0], f.hubs[1], f.hubs[2], shard.Shard{Index: 0, Count: 1}
+		source.putOrder(t, "early")
+		unblockTarget := f.blockRoutes(f.replicas[:1], f.replicas[2:3], false)
+		require.NoError(t, other.process.node.UpdateShardMap(func(m *shard.Map) (*shard.Map, error) { return m.Move(s.Index, source.name, target.name) }))
+		time.Sleep(time.Minute)
+		unblockRegions := f.blockRegions(false)
+		unblockTarget()
+		time.Sleep(time.Minute)
+		if actual := source.process.node.GetShardMap().GetSlot(s, source.name).Hub; actual != target.name {
+			t.Fatalf("%s serves the shard, expected %s", actual, target.name)
+		}
+
+		target.losePower()
+		require.NoError(t, other.process.node.RemoveHub(t.Context(), target.name, true))
+		unblockRegions()
+		time.Sleep(2 * time.Minute)
+		source.requireReply(t, "", "GET /orders/early", http.StatusOK, "")
+		for _, hub := range []*authServer{source, other} {
+			if state := hub.process.node.GetShardMap().GetReplicaState(s, source.name); state != shard.ReplicaActive {
+				t.Errorf("the map of %s lists the replica on %s as %s, expected active", hub.name, source.name, state)
+			}
 		}
 	})
 }
