@@ -182,12 +182,14 @@ func (f *fleet) isUnauthorizedForward(d *document, record pendingRecord) bool {
 		hasLostMove := func(author *replica) bool {
 			return author.role == node.RoleTablet && author.lostRevisions[d].Covers(move)
 		}
-		isUnauthorizedDepot := func(sender store.PendingSender) bool {
-			depot := f.findReplica(sender.Name)
-			return depot.role == node.RoleDepot && depot.isWriteRestricted && depot.mayLackGrant(move.Channels)
+		isUnauthorizedDepot := func(r *replica) bool {
+			return r.role == node.RoleDepot && r.isWriteRestricted && r.mayLackGrant(move.Channels)
 		}
-		return move.Parent != nil && move.SetsChannels() && record.leaves.Covers(move) &&
-			slices.ContainsFunc(d.authors[move], hasLostMove) && slices.ContainsFunc(record.Senders, isUnauthorizedDepot)
+		isUnauthorizedSender := func(sender store.PendingSender) bool { return isUnauthorizedDepot(f.findReplica(sender.Name)) }
+		// A move that depots have only forwarded as a record has the grants of its author.
+		isUnauthorizedHolder := func(r *replica) bool { return isUnauthorizedDepot(r) && r.everHeld[d.index].Covers(move) }
+		return move.Parent != nil && move.SetsChannels() && record.leaves.Covers(move) && slices.ContainsFunc(d.authors[move], hasLostMove) &&
+			slices.ContainsFunc(f.replicas, isUnauthorizedHolder) && slices.ContainsFunc(record.Senders, isUnauthorizedSender)
 	})
 }
 
