@@ -7,7 +7,7 @@ It rejects every token, so each depot answers 503 to its tablets. `override-reco
 
 **Cause.** A hub without a source cannot tell an empty disk from a new fleet. It takes records only from a sender that names one of its keys; [that is deliberate](hub-identity.md), because any other sender could withhold revocations.
 
-**Fix.** A hub with a configuration file and no link keeps a *fleet record* beside that file: the signed pins and keys, the credentials and revocations of its depots, and the witnesses of each database.
+**Fix.** A hub with a configuration file and no link keeps a *fleet record* beside that file: the signed pins and keys, the credentials of its depots, every revocation ([bug 1823](bug-1823-fleet-record-lacks-revocations.md)), and the witnesses of each database.
 If the credentials are empty at a start, it stores those and marks every database as having lost data. It then equals a hub that was restored from a backup without documents, so the readiness machine has no new rule.
 A node without a configuration file has no record, and an empty directory stays a new node.
 

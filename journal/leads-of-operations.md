@@ -59,5 +59,5 @@ Found: [bug 1662](bug-1662-depot-of-a-group-is-never-ready.md) and [bug 1663](bu
 Leads that are left:
 
 - A tablet that joins a crew of another depot uploads all its former orders with their photos, because that is how the depot learns their removals: 8.9 MB for 3,000 orders and 6 MB of photos. Past 1,000 it lists some as refused for a few seconds.
-- `quarantine release` with every listed id exits with 3 midway if two records hold one edit, because the first release removes the second. Records that came by two routes are common.
-- Read, not run: a device that misses a change of its upstreams and its reversal keeps the older version number, so a cut-off server can still move it.
+
+Two more leads became [bug 1820](bug-1820-release-stops-at-a-duplicate.md) and [bug 1821](bug-1821-stale-server-undoes-a-reversal.md).

@@ -13,12 +13,12 @@ import (
 )
 
 // ListDepotAdmissionRecords returns the signed statements by which a hub judges the token of a depot: the pins, the keys, and the
-// credentials and revocations of depots. hasDepot tells that one of those credentials is not revoked.
+// credentials of depots. The keys make every token valid, so it adds all revocations. hasDepot tells that a depot is not revoked.
 func (a *Authenticator) ListDepotAdmissionRecords(ctx context.Context) (statements []statement.Statement, hasDepot bool, err error) {
 	var ids []string
 	if err := a.VisitAllHolders(ctx, "", func(holder Holder) {
 		if holder.Role == RoleDepot {
-			ids, hasDepot = append(ids, credentialPrefix+holder.Name, revocationPrefix+holder.Name), hasDepot || !holder.IsRevoked
+			ids, hasDepot = append(ids, credentialPrefix+holder.Name), hasDepot || !holder.IsRevoked
 		}
 	}); err != nil {
 		return nil, false, err
@@ -27,8 +27,12 @@ func (a *Authenticator) ListDepotAdmissionRecords(ctx context.Context) (statemen
 		ids = append(ids, keyPrefix+keyID)
 	}
 	a.replica.mutex.RLock()
-	for id, pin := range a.replica.pins {
-		ids = append(ids, id, revocationPrefix+pin.Credential.Name)
+	ids = slices.AppendSeq(ids, maps.Keys(a.replica.pins))
+	for name := range a.replica.revocations {
+		ids = append(ids, revocationPrefix+name)
+	}
+	for target := range a.replica.cutoffs {
+		ids = append(ids, cutoffPrefix+target)
 	}
 	a.replica.mutex.RUnlock()
 	slices.Sort(ids)

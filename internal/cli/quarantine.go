@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -15,6 +16,7 @@ import (
 
 	"github.com/portmere/coppice/internal/client"
 	"github.com/portmere/coppice/internal/httpapi"
+	"github.com/portmere/coppice/internal/remote"
 )
 
 func newQuarantineCommand(g *globalOptions) *cobra.Command {
@@ -30,17 +32,9 @@ func newQuarantineListCommand(g *globalOptions) *cobra.Command {
 		Example: "  coppice quarantine list orders --sender tablet-17",
 		Args:    validateDatabaseArguments(1, 1),
 	}, func(ctx context.Context, c *client.Client, arguments []string) error {
-		var records []httpapi.QuarantineRow
-		query := url.Values{"limit": {"1000"}, "document": {documentID}, "sender": {sender}}
-		for {
-			var page httpapi.QuarantinePage
-			if err := c.DoJSON(ctx, http.MethodGet, client.JoinPath(arguments[0], "_quarantine")+"?"+query.Encode(), nil, &page); err != nil {
-				return err
-			}
-			if records = append(records, page.Rows...); page.Next == nil {
-				break
-			}
-			query.Set("after", *page.Next)
+		records, err := fetchQuarantine(ctx, c, arguments[0], documentID, sender)
+		if err != nil {
+			return err
 		}
 		return g.printResult(g.command, map[string]any{"rows": records}, func(w io.Writer) {
 			rows := [][]any{{"RECORD", "DOCUMENT", "SENDERS", "RECEIVED", "REASON"}}
@@ -53,6 +47,21 @@ func newQuarantineListCommand(g *globalOptions) *cobra.Command {
 	command.Flags().StringVar(&documentID, "document", "", "list only the records of the document with this `id`")
 	command.Flags().StringVar(&sender, "sender", "", "list only the records that the credential or user with this `name` has sent or forwarded")
 	return command
+}
+
+// fetchQuarantine returns every page of the listing. An empty documentID or sender matches all records.
+func fetchQuarantine(ctx context.Context, c *client.Client, database, documentID, sender string) (records []httpapi.QuarantineRow, _ error) {
+	query := url.Values{"limit": {"1000"}, "document": {documentID}, "sender": {sender}}
+	for {
+		var page httpapi.QuarantinePage
+		if err := c.DoJSON(ctx, http.MethodGet, client.JoinPath(database, "_quarantine")+"?"+query.Encode(), nil, &page); err != nil {
+			return nil, err
+		}
+		if records = append(records, page.Rows...); page.Next == nil {
+			return records, nil
+		}
+		query.Set("after", *page.Next)
+	}
 }
 
 func newQuarantineShowCommand(g *globalOptions) *cobra.Command {
@@ -127,11 +136,30 @@ func validateRecordArguments(maxCount int) cobra.PositionalArgs {
 
 // changeRecords sends one request for each record in arguments, which start with the database, and stops at the first error.
 func (g *globalOptions) changeRecords(ctx context.Context, c *client.Client, arguments []string, method, pathSuffix, sentenceFormat string) error {
+	// A release also removes the other records that hold the same edits. The listing tells those from a mistyped id.
+	documentIDs := map[string]string{}
+	if len(arguments) > 2 {
+		records, err := fetchQuarantine(ctx, c, arguments[0], "", "")
+		if err != nil {
+			return err
+		}
+		for _, record := range records {
+			documentIDs[record.ID] = record.DocumentID
+		}
+	}
 	for _, id := range arguments[1:] {
-		if err := c.DoJSON(ctx, method, client.JoinPath(arguments[0], "_quarantine", id)+pathSuffix, nil, nil); err != nil {
+		format := sentenceFormat
+		err := c.DoJSON(ctx, method, client.JoinPath(arguments[0], "_quarantine", id)+pathSuffix, nil, nil)
+		if documentID, wasListed := documentIDs[id]; wasListed && remote.GetStatusCode(err) == http.StatusNotFound {
+			remaining, listError := fetchQuarantine(ctx, c, arguments[0], documentID, "")
+			if listError == nil && !slices.ContainsFunc(remaining, func(record httpapi.QuarantineRow) bool { return record.ID == id }) {
+				format, err = "%s has left the quarantine since this command began.", nil
+			}
+		}
+		if err != nil {
 			return fmt.Errorf("record %s: %w", quoteIfNeeded(id), err)
 		}
-		if err := g.printConfirmation(g.command, id, sentenceFormat); err != nil {
+		if err := g.printConfirmation(g.command, id, format); err != nil {
 			return err
 		}
 	}

@@ -89,10 +89,14 @@ func (l *link) storeAssignedUpstreams(next assignedUpstreams) (needsRestart bool
 	l.assignmentMutex <- struct{}{}
 	defer func() { <-l.assignmentMutex }()
 	isInvalid := func(serverURL string) bool { return auth.ValidateAssignedUpstream(serverURL) != nil }
-	if next.Version > l.assigned.Version && !slices.Equal(next.URLs, l.assigned.URLs) &&
-		len(next.URLs) <= auth.MaxAssignedUpstreams && !slices.ContainsFunc(next.URLs, isInvalid) {
+	if next.Version > l.assigned.Version && len(next.URLs) <= auth.MaxAssignedUpstreams && !slices.ContainsFunc(next.URLs, isInvalid) {
 		next.Credential = auth.IdentifyCredential(l.settings.Token)
-		if err := l.database.PutMetadata(store.EncodeMetadata(assignedUpstreamsKey, next)); err != nil {
+		putMetadata := l.database.PutMetadata
+		// The same URLs may follow a change and its reversal. Any group's change raises the version, so it must not cost each device an fsync.
+		if slices.Equal(next.URLs, l.assigned.URLs) {
+			next.Source, putMetadata = l.assigned.Source, l.database.PutMetadataLazily
+		}
+		if err := putMetadata(store.EncodeMetadata(assignedUpstreamsKey, next)); err != nil {
 			l.node.logger.Warn("cannot store the assigned upstreams", "database", l.settings.Database, "error", err)
 		} else {
 			l.assigned = next

@@ -353,7 +353,7 @@ func (l *link) runPulls(source int) {
 		}
 		ended := readiness.PullEnded{Source: source}
 		for _, serverURL := range l.groups[source].urls {
-			if verdict := l.gate.verdict.Load(); verdict.Reason != "" || verdict.Coverage != nil {
+			if verdict := l.gate.verdict.Load(); verdict.Reason != "" || verdict.Coverage != nil || verdict.AwaitsFirstSync {
 				ended.IsInterrupted = l.pullOnce(l.groups[source], serverURL) || ended.IsInterrupted
 			}
 		}

@@ -52,3 +52,24 @@ func (*authFleet) requestDepotToken(t *testing.T, hub *authServer, databases ...
 	require.NoError(t, err)
 	return issued[0].Token
 }
+
+// Bug 1822. The hubs hold no order, so the depot starts no recovery.
+func TestEmptyDepotServesOnceItsHubHasAWitness(t *testing.T) {
+	runAuthScenario(t, 2, func(t *testing.T, f *authFleet, depot *authServer) {
+		depot.setUpstreams(t, f.hubs...)
+		depot.link.Token = f.requestDepotToken(t, f.hubs[0], "orders")
+		time.Sleep(quietTime)
+		for _, hub := range f.hubs {
+			hub.losePower()
+		}
+		depot.replaceDisk(nil)
+		depot.startProcess()
+		time.Sleep(quietTime)
+		f.hubs[0].startProcess()
+		time.Sleep(quietTime)
+		f.hubs[1].startProcess()
+		time.Sleep(quietTime)
+		depot.requireReply(t, "", "GET /orders/absent", http.StatusNotFound, "")
+		depot.requireReply(t, "", "GET /orders/_all_docs", http.StatusOK, "")
+	})
+}

@@ -122,3 +122,24 @@ func TestOnlyHubOnAnEmptyDiskIsNewOnceItsDepotIsRevoked(t *testing.T) {
 		hub.requireReply(t, f.fleetToken, "GET /orders", http.StatusUnauthorized, "")
 	})
 }
+
+// Bug 1823.
+func TestOnlyHubOnAnEmptyDiskKeepsRevocationsThatNoDepotReturns(t *testing.T) {
+	runAuthScenario(t, 1, func(t *testing.T, f *authFleet, depot *authServer) {
+		hub := f.hubs[0]
+		stolenToken := f.requestToken(hub, "tablet", auth.RoleTablet, auth.DefaultLifetime).Token
+		hub.requireReply(t, "", "DELETE /_credentials/tablet", http.StatusOK, "")
+		nextToken := f.requestToken(hub, "tablet", auth.RoleTablet, auth.DefaultLifetime).Token
+		time.Sleep(quietTime)
+		servers := []*authServer{hub, depot}
+		for _, s := range servers {
+			s.replaceDisk(nil)
+		}
+		f.startServers()
+		time.Sleep(quietTime)
+		for _, s := range servers {
+			s.requireReply(t, nextToken, "GET /orders", http.StatusOK, "")
+			s.requireReply(t, stolenToken, "GET /orders", http.StatusUnauthorized, "revoked")
+		}
+	})
+}

@@ -128,3 +128,33 @@ func TestDepotThatLacksAGroupRefusesItsMembers(t *testing.T) {
 		return false
 	})
 }
+
+// Bug 1821. The tablet sees the same upstreams before and after, and then reaches the depot that knows only the change between.
+func TestCutOffDepotDoesNotMoveATabletThatMissedAReversedChange(t *testing.T) {
+	runGroupScenario(t, func(t *testing.T, f *groupFleet, hub *auth.Authenticator, tablet *authServer) bool {
+		setUpstreams := func(upstreams ...string) {
+			require.NoError(t, hub.PutGroup(auth.Group{Name: "at-depot0", Upstreams: upstreams, Servers: []string{"depot0", "depot1"}}))
+			time.Sleep(quietTime)
+		}
+		setUpstreams(urlPrefix+"hub0", urlPrefix+"depot0")
+		tablet.process.node.SetOnline(false)
+		setUpstreams(urlPrefix + "depot1")
+		f.depots[0].losePower()
+		setUpstreams(urlPrefix+"hub0", urlPrefix+"depot0")
+		tablet.process.node.SetOnline(true)
+		time.Sleep(quietTime)
+		tablet.requireReply(t, "", "GET /orders/_sync_status", http.StatusOK, `"server":"https://hub0"`)
+
+		f.hubs[0].losePower()
+		f.depots[1].losePower()
+		f.depots[0].startProcess()
+		time.Sleep(quietTime)
+		tablet.requireReply(t, "", "GET /orders/_sync_status", http.StatusOK, `"server":"https://depot0"`)
+		database, err := tablet.process.node.Store().Database(databaseName)
+		require.NoError(t, err)
+		if assigned, err := database.GetMetadata("link/assigned"); !strings.Contains(string(assigned), `"urls":["https://hub0","https://depot0"]`) {
+			t.Errorf("the assignment is %s, %v, expected the upstreams hub0 and depot0", assigned, err)
+		}
+		return false
+	})
+}
