@@ -24,3 +24,5 @@ The record is empty if every depot is revoked. No server could then return the r
 **Limits.** With a read-only configuration directory the hub logs a warning, and behaves as before. The record can lag by a second, and is then as old as a backup from that moment.
 
 **Tests.** `TestOnlyHubOnAnEmptyDiskAdmitsItsDepot`, `TestOnlyHubOnAnEmptyDiskAwaitsTheRevocationsAndOrdersOfItsDepot` and `TestOnlyHubOnAnEmptyDiskIsNewOnceItsDepotIsRevoked`. The tester's script passes on separate processes.
+
+A tester model then emptied that hub at random among group moves, rotations and replaced depots, and killed it during its first start. No edit was lost. It found bug 1823.

@@ -16,3 +16,5 @@ The signer of the token's key lets a depot accept a replaced hub from which alon
 or once the fleet has issued its name again: it then equals a new hub whose issuer the depot does not know yet. The manual therefore still says to remove it from the links.
 
 **Tests.** `TestDepotTakesNothingFromARevokedHubWithASelfIssuedToken`, `TestDepotSyncsWithAHubThatWasReplacedUnderItsName` and `TestDepotSyncsWithTheOnlyHubThatHasRevokedItsOwnName`.
+
+A tester model then ran five random sequences of replaced hubs, gateways, depots and keys on separate processes, rolling upgrades from 0.5.0 and a conversion to shards. No server stayed refused.

@@ -13,3 +13,5 @@ and tells its clients that it may lack any. The marker is also deleted once ever
 **Cost.** If one upstream lacks the database and another is down, those answers stay 503 until it returns, or until `override-recovery`. Creations work meanwhile.
 
 **Tests.** `TestEmptyDepotThatHasOnlyItsCredentialsDeniesNoDocument` on real processes, and `TestEmptyDepotDeniesDocumentsOnlyOfANewDatabase`.
+
+A tester model then started new depots behind hubs, gateways and another depot, in random orders, and with a database that the hubs lack. It found [bug 1822](bug-1822-new-depot-never-asks-again.md).
