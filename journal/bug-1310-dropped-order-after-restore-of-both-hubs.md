@@ -40,6 +40,19 @@ A restored hub whose intact peer is itself awaiting a witness also stores the ti
 
 A depot that has been cut off since before the move cannot know of the move or the restore. The order returns once it has caught up.
 
+## What a tester model tried
+
+On separate processes, it found [bug 1900](bug-1900-hubs-keep-different-restore-times.md).
+Ten random rounds of restoring both hubs under load, with chained depots, a lagging server and roaming tablets, showed no lost edit and no missing order. Wrong clocks were not run.
+
+A tablet with 3,010 orders moved these bytes, TLS included. Later syncs took about 5.3 KB in every case, also when it alternated between the servers.
+
+| First sync after a restore | dc4ce88c | With the fix |
+|---|---|---|
+| Of one hub of two, with any server | 5.3 to 5.4 KB | 5.3 to 5.4 KB |
+| Of both hubs, with a hub | 13.5 KB | 13.5 KB |
+| Of both hubs, with the depot, and then with a hub | 5.7 and 5.2 KB | 12.7 and 10.2 KB |
+
 ## The fix that was reverted
 
 Commit 87059428 has it. It caused [bug 1540](bug-1540-stale-upstream-returns-a-dropped-order.md), which takes only a partition, whereas this bug takes the restore of every hub.

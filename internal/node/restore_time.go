@@ -19,6 +19,7 @@ func (g *gate) recordRestoreOfAllHubs(event readiness.Event) error {
 }
 
 // advanceRestoreTime ends the continuous sessions of the clients, because only a Hello announces the new value.
+// That includes peer hubs, each of which may have stored its own time for the same restore.
 func (n *Node) advanceRestoreTime(database *store.Database, seconds uint32) error {
 	if isAdvanced, err := database.AdvanceRestoreTime(seconds); !isAdvanced {
 		return err
@@ -26,7 +27,7 @@ func (n *Node) advanceRestoreTime(database *store.Database, seconds uint32) erro
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for key, session := range n.incoming {
-		if key.database == database && key.continuous && !key.peer {
+		if key.database == database && key.continuous {
 			session.cancel(errReconnect)
 		}
 	}

@@ -192,6 +192,7 @@ func (s *session) answerHello(ctx context.Context, proposal *protocol.Proposal) 
 	}
 	local.HasSeenOtherDisk = s.options.HasSeenOtherDisk != nil && s.options.HasSeenOtherDisk()
 	s.readerSession = s.newReaderSession(proposal)
+	local.RestoreTime = s.database.GetRestoreTime() // Before OnHello, a later value could not end this session.
 	if s.hasMissedRestore() {
 		proposal = nil
 	}
