@@ -145,8 +145,8 @@ func TestStaleDepotReturnsNoDocumentThatWasDroppedAfterARestore(t *testing.T) {
 	})
 }
 
+// Bug 1720.
 func TestStaleDepotReturnsNoDocumentThatWasDroppedAgainAfterARestore(t *testing.T) {
-	knownbug.ExpectFailure(t, 1720, `tablet holds generations [1] of "order", expected []`)
 	runWithTwoHubs(t, func(t *testing.T, f *fleet, hub1, hub2 *member) {
 		tablet := f.undoMoveThatDepotMissed(hub1, hub2)
 		tablet.setUpstream("hub-1")

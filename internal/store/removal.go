@@ -130,9 +130,11 @@ func (t *transaction) storeRemoval(c *change, removal *Removal, origin uint64) {
 
 // updateRemovalRequest ends the request for the eviction marker c once that covers every announced edit. No feed brings
 // a later removal to a node that has dropped the document, and the author of a forwarded edit needs one to drop it too.
+// A tablet that drops a state ends it anyway: a restore may have lost the announced version, and a stale upstream would return the state.
 func (t *transaction) updateRemovalRequest(c *change) {
 	c.refetch.action = refetchClear
-	if marker := t.database.refetches.find(c.id); marker.isPending && !c.evictedVersion.Dominates(marker.announced) {
+	isTabletDrop := t.database.isTablet() && c.state.LeafCount() > 0
+	if marker := t.database.refetches.find(c.id); marker.isPending && !isTabletDrop && !c.evictedVersion.Dominates(marker.announced) {
 		c.refetch.action = refetchMark
 	}
 }

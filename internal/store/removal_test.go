@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/test/require"
 )
@@ -162,7 +164,7 @@ func TestInflatedCounterInARemovalDoesNotLoseALaterEdit(t *testing.T) {
 func TestOldRemovalKeepsTheRequestForAForwardedEdit(t *testing.T) {
 	for _, stage := range []string{"hidden", "dropped", "never held"} {
 		t.Run(stage, func(t *testing.T) {
-			hub, depot := newHub(t), newFixture(t)
+			hub, depot := newHub(t), openFixture(t, Options{Directory: fixtureDirectory, FS: vfs.NewMem(), Profile: ProfileDepot})
 			hub.put("a", "1", "crew")
 			require.NoError(t, depot.db.SetSubscription([]string{"crew"}))
 			tablet := newSubscriber(t, hub, "crew")
