@@ -13,7 +13,7 @@ const maxEmptyMergeCount = 8
 
 // Conditions are the facts about a document that its revisions do not show.
 type Conditions struct {
-	// Channels are the current channels, sorted. A merge never moves a document, so its leaves must name exactly these.
+	// Channels are the current channels, sorted. A merge never moves a document, so each leaf that adds an edit to it must name exactly these.
 	Channels          []string
 	HasDeleteConflict bool
 	// Deletions are the tombstones that left their authors no live leaf, and that no resolution has seen.
@@ -57,7 +57,7 @@ func addChild(state *revtree.State, parent revtree.RevisionID, leaf revtree.Leaf
 // in leaf order and as one revision. It returns nil if there is none, or if the result would exceed a limit.
 // In a delete conflict it returns the result of planDeletion.
 func (g *Graph) PlanMerge(conditions Conditions, isEligible func(loser *revtree.Leaf) bool) *Merge {
-	winner := g.leaves[0]
+	winner, losers := g.selectWinner(conditions.Channels, isEligible)
 	switch {
 	case !g.policy.AutoMerge || winner.ID.Generation() >= revtree.MaxGeneration-1:
 		return nil
@@ -69,12 +69,15 @@ func (g *Graph) PlanMerge(conditions Conditions, isEligible func(loser *revtree.
 	winnerVertex := g.vertices[winner.ID]
 	merged, merger := g.newAncestry(winnerVertex), g.policy.NewMerger(getContent(winner))
 	merge, kind := &Merge{Winner: winner.ID}, EmptyMerge
-	for _, loser := range g.listLosers() {
-		if loser.Body == nil || !slices.Equal(loser.Channels, conditions.Channels) || !isEligible(loser) {
+	for _, loser := range losers {
+		if loser.Body == nil || !isEligible(loser) {
 			continue
 		}
 		b := merged.findBranch(g.vertices[loser.ID])
 		if !b.isRedundant() {
+			if !slices.Equal(loser.Channels, conditions.Channels) {
+				continue
+			}
 			if base, ok := merged.buildBase(b); !ok || !merger.MergeLoser(base, getContent(loser)) {
 				continue
 			}
@@ -103,6 +106,18 @@ func (g *Graph) PlanMerge(conditions Conditions, isEligible func(loser *revtree.
 		merge.Tombstones = append(merge.Tombstones, BuildTombstone(loser, id))
 	}
 	return merge
+}
+
+// selectWinner returns the leaf that a merge extends, and the other live leaves. That is the first leaf, unless it is
+// an automatic merge from before the move to channels, and adds no edit to the first leaf that names them.
+func (g *Graph) selectWinner(channels []string, isEligible func(*revtree.Leaf) bool) (winner *revtree.Leaf, losers []*revtree.Leaf) {
+	winner, losers = g.leaves[0], g.listLosers()
+	index := slices.IndexFunc(losers, func(leaf *revtree.Leaf) bool { return slices.Equal(leaf.Channels, channels) })
+	if index >= 0 && !slices.Equal(winner.Channels, channels) && isEligible(losers[index]) &&
+		g.newAncestry(g.vertices[losers[index].ID]).findBranch(g.vertices[winner.ID]).isRedundant() {
+		winner, losers[index] = losers[index], winner
+	}
+	return winner, losers
 }
 
 // planDeletion deletes the live leaves if they add only automatic merges to the branches that clients have deleted.

@@ -271,3 +271,46 @@ func TestOppositeResolutionsStayAConflictAfterEachHasMetAnAutomaticMerge(t *test
 		t.Errorf("merged into %s, expected a conflict", first.planMerge().Leaf.Body)
 	}
 }
+
+func TestRedundantMergeWithFormerChannelsIsNoConflict(t *testing.T) {
+	before, after := Conditions{Channels: []string{"x"}}, Conditions{Channels: []string{"y"}}
+	winsByMerge := make(map[bool]bool)
+	for index := range 16 {
+		lagging, mover := forkReplicas(t, `{"channels":["x"]}`)
+		lagging.editWinner(`{"a":1,"channels":["x"]}`)
+		mover.editWinner(`{"b":1,"channels":["x"]}`)
+		lagging.pullState(mover)
+		lagging.records = append(lagging.records, mover.records...)
+		mover.pullState(lagging)
+		redundant := lagging.buildGraph().PlanMerge(before, acceptLoser)
+		lagging.writeRevisions(redundant)
+		body := fmt.Sprintf(`{"channels":["y"],"index":%d}`, index)
+		moved := buildLeaf(t, redundant.Winner, false, body)
+		moved.ID = MarkRevisionID(moved.ID, ManualMerge, redundant.Losers)
+		mover.writeRevisions(&Merge{moved, redundant.Winner, redundant.Losers, []revtree.Leaf{BuildTombstone(redundant.Losers[0], moved.ID)}})
+		mover.pullState(lagging)
+		mover.records = append(mover.records, lagging.records...)
+		winsByMerge[mover.getWinnerID() == redundant.Leaf.ID] = true
+
+		graph := mover.buildGraph()
+		merge := graph.PlanMerge(after, acceptLoser)
+		if merge == nil || merge.Winner != moved.ID || string(merge.Leaf.Body) != body || !slices.Equal(merge.Losers, []revtree.RevisionID{redundant.Leaf.ID}) {
+			t.Fatalf("merge = %+v, expected a child of %s with its body, and the loser %s", merge, moved.ID, redundant.Leaf.ID)
+		}
+		if merge := graph.PlanMerge(before, acceptLoser); merge != nil {
+			t.Errorf("merge = %+v, expected none after a move that has lost", merge)
+		}
+		if merge := graph.PlanMerge(after, func(*revtree.Leaf) bool { return false }); merge != nil {
+			t.Errorf("merge = %+v, expected none without an eligible leaf", merge)
+		}
+		lagging.editWinner(`{"a":2,"b":1,"channels":["x"]}`)
+		mover.pullState(lagging)
+		mover.records = append(mover.records, lagging.records...)
+		if merge := mover.buildGraph().PlanMerge(after, acceptLoser); merge != nil {
+			t.Errorf("merge = %+v, expected none with an edit in the former channels", merge)
+		}
+	}
+	if len(winsByMerge) != 2 {
+		t.Errorf("winsByMerge = %v, expected both leaf orders", winsByMerge)
+	}
+}
