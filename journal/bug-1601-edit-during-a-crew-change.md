@@ -14,6 +14,14 @@ By that rule, a tablet that loses its connection in between has every offline ed
 - The server learns of the download's end after the tablet has reported `caught_up`. A test requires that a write is refused from that moment, and could fail by timing.
 - By reading, an edit that is made just before its removal can still arrive after both directions have settled.
 
-The tablet could instead refuse edits outside its subscription, as it does for hidden documents. That was not tried.
+A second tester model tried it for devices only, which leaves the assign grant as it is (0b8cd176, not in this history; `handleProgress` also requires `Push.Settled`).
+The script above then passed. Three fleets with about 21 crew changes each left 1 record in the quarantine instead of 10. That was not kept either:
+
+- It only narrows the bug. A removal that does not cover the latest edit leaves the order editable, although both directions settle.
+- Today the server ends the grants before it reads the tablet's next page. With the change, its sender handles the acknowledgement concurrently with that page,
+  so `caught_up` no longer implies their end. `TestOfflineEditsUploadAfterTheCredentialIsReplaced` relies on that, and no endpoint offers it another condition to wait for.
+
+An exact fix needs the tablet to report, in order with its pages, that it shows no document of a lost channel. That is a change of the protocol.
+The tablet could instead refuse such edits, but a 409 for a document that it still shows would make a client's retry loop spin. Neither was built.
 
 **Open.** `TestEditDuringACrewChangeNeedsNoRelease` is expected to fail.

@@ -47,10 +47,10 @@ The runs used dc4ce88c to 0a7f89cf, mostly at a load average of 100 to 700. They
 | Checker | Clean runs | The others |
 |---|---|---|
 | H | 60 of 65 | 3: with `revs_limit` 1, the checker linked neither a creation nor a resolution's tombstone to its parent. Corrected; those seeds then passed |
-| | | 1: after damage, a tablet uploaded a wide document as another creation. That looks like bug 737, although the order was live. It was not traced |
+| | | 1: after damage, a tablet uploaded a wide document as another creation. That is bug 737, which also affects a live order |
 | | | 1: a depot did not show a former crew's stock push at once, as guarantee 4 allows. The checker now only requires that such a push arrives |
 | O | 27 of 29 | 2: a depot held a push as a pending record, as guarantee 1 allows. The checker now requires that the depot lists a record; those seeds then passed |
-| F | 45 of 48 | 3: a lagging server's merge stayed beside a leaf that had all of its edits. It is no ancestor, so the checker now only counts it |
+| F | 45 of 48 | 3: a lagging server's merge stayed beside a leaf that had all of its edits. Two were bug 1860, now fixed. In the third, the merge really conflicted with the winner |
 
 Four more runs of O failed before it knew the tombstones with `merged_into`. Bug 1600 was found by reading, and in no random run. F releases the records of a tablet that has changed its crew, so it no longer shows bug 1601.
 The slowest measured failover, in the runs before 0a7f89cf, took 3.6 s.
@@ -64,8 +64,29 @@ The slowest measured failover, in the runs before 0a7f89cf, took 3.6 s.
 | `union` ignores the loser | Wrong content, and 177 lost edits |
 | A shard's handover and deletion push nothing | 17 lost edits, with partitions. **Without partitions, one run missed it** |
 
+## A second reader
+
+Another tester model traced the leads, and reviewed each exemption that the checkers had gained.
+
+| Exemption | What it could hide | Now |
+|---|---|---|
+| H: a depot need not show a stock push of a reassigned order at once | Nothing beyond guarantee 4. The push still counts as shown, so its loss is reported | Kept, for depots and gateways only |
+| O: a push is complete if the depot lists any record of that document | A missing revision, beside an older record | The records must cover each missing revision. Both seeds that needed it still pass |
+| F: a merge beside a leaf with all its edits is only counted | Bug 1860 | Reported if that leaf has the current channels and one of the two wins, unless the order can be deleted or a disk was lost. No planted defect tests this |
+| F: every record of a tablet that has changed its crew is released, with its move | A refusal of edits from before the change, which former grants must admit | Only for a missing grant, if the hubs lack an edit that this tablet made after a change. The move is not accepted |
+| F: after any server's disk loss, every record of a movable order is released | Any refusal of those orders | Only if the hubs lack a move that preceded such a loss |
+| H: a release after a server's disk loss suspends the checks of that order's channels and secrecy | A leak before the release | Only from the release on. The release already required a move or creation before the loss |
+| H: a damaged node's "other creation" of a wide document is released | Only bug 737 | Kept |
+
+O gained one exemption. A seed left a revoked tablet's records in the quarantine, as security.md states, so O now releases records with that reason.
+
+**`unknown_base`.** F now classifies each final case by the bodies. Of 56, 41 had a deleted leaf, 7 a resolution on each side, 3 conflicting common ancestors, and 4 a lost disk.
+history.md omitted the third cause, and named only resolutions for the first. One case, an order with 12 live leaves, had none of these signs and did not recur. F then requires a history row for each edit.
+
+**A test's timeout.** `TestDrainedGatewaysAreReplacedWhileDevicesWork` once waited two minutes for a depot's `caught_up` while its tablet wrote continuously. That was no stall: `last_complete` was 5 s old.
+With each `fsync` delayed by 30 or 100 ms, the test failed in both runs. It now requires that `last_complete` passes the time of the depot's move during the writes, and `caught_up` after them. It passes with both delays.
+
 ## Not checked, and leads
 
 - Power loss, full disks, buckets, real stock clients, earlier releases, and the brief's scale.
-- A redundant merge that arrives after a move names the former channels, so it stays a listed conflict although it adds no edit.
-- Some final conflicts had `unknown_base` although no disk was lost. Concurrent resolutions can explain that, but the cases were not traced.
+- In one run at a load average of 600 to 800, a tablet changed its crew three times within 25 s. It reported `caught_up`, and listed 11 orders of its first crew for over two minutes before it removed them. That was not traced.

@@ -131,3 +131,21 @@ func TestRebuildOfADeletedWideDocumentWithoutItsHeadIsNoOtherCreation(t *testing
 	tablet.rebuildWithout(space.AppendRecordKey(nil, header.LocalityKey, header.Sequence), space.AppendKey(nil, layout.KindPointer, "wide"))
 	require.NoError(t, pushWholeState(t, tablet.Handle, hub.db.WithAccess(Access{Name: "tablet", ReadAll: true, WriteAll: true}), "wide").Err)
 }
+
+// Without the pointer, nothing tells that the tombstones are those of resolved conflicts.
+func TestRebuildOfAWideDocumentWithoutItsHeadAndLiveLeafIsNoOtherCreation(t *testing.T) {
+	knownbug.ExpectFailure(t, 737, "another document was created with the same id")
+	hub, tablet := newHub(t), newFixture(t)
+	hub.addBranches("wide", 20)
+	leaves := hub.getLeaves("wide")
+	for _, leaf := range leaves[1:] {
+		hub.apply(Edit{ID: "wide", Parent: leaf, Deleted: true})
+	}
+	copyWideDocument(t, hub, tablet, "wide")
+	space, header := tablet.db.space, tablet.getPointer("wide")
+	tablet.rebuildWithout(space.AppendRecordKey(nil, header.LocalityKey, header.Sequence), space.AppendKey(nil, layout.KindPointer, "wide"),
+		layout.AppendPartRevision(space.AppendWidePrefix(nil, "wide"), layout.PartLeaf, leaves[0]))
+	if pointer := tablet.getPointer("wide"); pointer.Exists() {
+		require.NoError(t, pushWholeState(t, tablet.Handle, hub.db.WithAccess(Access{Name: "tablet", ReadAll: true, WriteAll: true}), "wide").Err)
+	}
+}

@@ -1,0 +1,17 @@
+# Bug 1860: a redundant merge stays as a conflict after a move
+
+**Found by** a tester model, in 2 of 48 runs of the [promise check](promises-of-0.6.0.md). Another traced it.
+
+**How it showed.** Two hubs have a mergeable conflict, and are then partitioned. One merges it automatically. On the other, a dispatcher resolves it and reassigns the order.
+On real processes, all 20 such orders stayed listed as `channels_differ` on both hubs and the new crew's tablet. In 8, the automatic merge won, so readers got the body from before the resolution.
+Without the move, no conflict stayed. A lagging server's merge does the same beside a later merge and a move.
+
+**Cause.** `PlanMerge` compared the channels before it tested whether a branch adds an edit. An automatic merge names the channels of its time.
+
+**Fix.** Only a leaf that adds an edit must name the current channels. If the winner adds none to the first leaf that names them, the merge extends that leaf.
+Extending the winner instead would change its channels, which a server takes for a move when a stock peer pushes it. The routing state stays as it is.
+An edit of the redundant merge, and a move that has lost, remain conflicts.
+
+**Cost.** One walk of the branch for each loser with other channels. `_diff` reports `channels_differ` until the merge.
+
+**Test.** `TestRedundantMergeWithFormerChannelsIsNoConflict`, in both leaf orders. The real processes now list no conflict, and show the resolution in all 20 orders.
