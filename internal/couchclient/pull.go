@@ -119,6 +119,9 @@ func (p *puller) copyMissingRevisions(ctx context.Context, source page, result *
 		if err != nil {
 			return err
 		}
+		if revisions, err = p.readParentChannels(ctx, revisions, result); err != nil {
+			return err
+		}
 		return p.storeRevisions(ctx, revisions, result)
 	}
 	err = p.remote.fetchRevisions(ctx, missing, func(reference revisionReference, data jsontext.Value, cause remote.StatusError) error {

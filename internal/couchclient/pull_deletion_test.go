@@ -195,21 +195,53 @@ func TestCopiedReassignmentHoldsBesideAFormerCrewsLosingEdit(t *testing.T) {
 	requireCrewChannel(t, f.target)
 }
 
-func TestDeletionThatFollowsAnUncopiedReassignmentReachesTheLastCrew(t *testing.T) {
-	knownbug.ExpectFailure(t, 1636, "the last crew cannot read the deletion")
-	f := newFixture(t, false)
-	root := writeEdits(t, f.source, newChannelEdit(revtree.RevisionID{}, "former"))
+// copyReassignedAndDeletedOrder pulls an order before its reassignment to crew, and again after deletion.
+// At first the source fails to read the reassignment.
+func copyReassignedAndDeletedOrder(f *fixture, deletion store.Edit, isCompacted bool) {
+	root := writeEdits(f.t, f.source, newChannelEdit(revtree.RevisionID{}, "former"))
 	f.replicate()
-	moved := writeEdits(t, f.source, newChannelEdit(root, "crew"))
-	writeEdits(t, f.source, store.Edit{ID: "order", Parent: moved, Deleted: true})
+	moved := writeEdits(f.t, f.source, newChannelEdit(root, "crew"))
+	deletion.ID, deletion.Parent, deletion.Deleted = "order", moved, true
+	writeEdits(f.t, f.source, deletion)
+	f.refuseRequests("/_bulk_get", moved.String(), http.StatusInternalServerError)
+	f.requireOneFailure(0)
 	f.setInterceptor(func(w http.ResponseWriter, r *http.Request, _ http.Handler) bool {
-		return answerWithCrewRevision(w, r, moved)
+		return !isCompacted && answerWithCrewRevision(w, r, moved)
 	})
 	f.replicate()
-	require.NoError(t, f.target.View("order", func(d *store.Document) error {
-		if channels := d.State.CurrentChannels(); !slices.Contains(channels, "crew") {
-			t.Errorf("the last crew cannot read the deletion: its channels are %q", channels)
-		}
-		return nil
-	}))
+	f.requireConverged()
+}
+
+// Bug 1636.
+func TestDeletionThatFollowsAnUncopiedReassignmentReachesTheLastCrew(t *testing.T) {
+	f := newFixture(t, false)
+	copyReassignedAndDeletedOrder(f, store.Edit{}, false)
+	requireCrewChannel(t, f.target)
+}
+
+// Bug 1636.
+func TestTombstoneWithChannelsStandsForACompactedReassignment(t *testing.T) {
+	f := newFixture(t, false)
+	copyReassignedAndDeletedOrder(f, newChannelEdit(revtree.RevisionID{}, "crew"), true)
+	requireCrewChannel(t, f.target)
+}
+
+func TestDeletionThatFollowsACompactedReassignmentReachesTheLastCrew(t *testing.T) {
+	knownbug.ExpectFailure(t, 1636, `the order has the channels ["former"]`)
+	f := newFixture(t, false)
+	copyReassignedAndDeletedOrder(f, store.Edit{}, true)
+	requireCrewChannel(t, f.target)
+}
+
+// Bug 1634. The common ancestor and the winning tombstone name crew, so the losing branch has the reassignment.
+func TestCopiedDeletionGetsTheChannelsOfTheBranchThatHasChangedThem(t *testing.T) {
+	f := newFixture(t, false)
+	resolution, deletion := newBranchEdit("zba", "crew"), newBranchEdit("dca", "other")
+	resolution.Deleted, deletion.Deleted = true, true
+	writeEdits(t, f.source, resolution, deletion)
+	f.setInterceptor(func(w http.ResponseWriter, r *http.Request, _ http.Handler) bool {
+		return answerWithCrewRevision(w, r, resolution.Path[2])
+	})
+	f.replicate()
+	requireOrderRouting(t, f.target, "other")
 }

@@ -81,11 +81,10 @@ func (p *puller) hasFormerChannels(ctx context.Context, revision *document.Parse
 	if currentPath == nil || err != nil {
 		return false, err
 	}
-	index := slices.IndexFunc(revision.Path, func(id revtree.RevisionID) bool { return slices.Contains(currentPath, id) })
-	if index < 0 {
+	ancestorID, found := findCommonAncestor(revision.Path, currentPath)
+	if !found {
 		return !fork.isWinner, nil
 	}
-	ancestorID := revision.Path[index]
 	ancestors, err := p.readRevisions(ctx, url.Values{}, revisionReference{revision.ID, ancestorID.String()})
 	hasAncestorChannels := func(channels []string) bool {
 		return slices.ContainsFunc(ancestors, func(ancestor document.Parsed) bool {
@@ -111,7 +110,7 @@ func (p *puller) findUndeletedPath(ctx context.Context, id string, paths [][]rev
 func (p *puller) readRevisions(ctx context.Context, query url.Values, reference revisionReference) (revisions []document.Parsed, err error) {
 	err = p.remote.streamBulkGet(ctx, query, []revisionReference{reference}, func(_ revisionReference, data jsontext.Value, cause remote.StatusError) error {
 		if isReadFailure(cause) {
-			return refusalError{errors.New("the source cannot supply revision " + reference.Revision + ", whose channels are compared: " + cause.Kind + ": " + cause.Reason)}
+			return refusalError{newAncestorError(reference, cause)}
 		}
 		if revision, err := document.Parse(data); err == nil {
 			revisions = append(revisions, revision)
@@ -124,4 +123,18 @@ func (p *puller) readRevisions(ctx context.Context, query url.Values, reference 
 // isReadFailure reports whether cause, from streamBulkGet, is the failure of a shard or a request, so that the source may have the revision.
 func isReadFailure(cause remote.StatusError) bool {
 	return cause.StatusCode != 0 || cause.Kind == shardErrorKind
+}
+
+func newAncestorError(reference revisionReference, cause remote.StatusError) error {
+	return errors.New("the source cannot supply revision " + reference.Revision + ", whose channels are compared: " + cause.Kind + ": " + cause.Reason)
+}
+
+// findCommonAncestor returns the newest revision that is on both paths.
+func findCommonAncestor(left, right []revtree.RevisionID) (ancestor revtree.RevisionID, found bool) {
+	for _, id := range left {
+		if index := right[0].Generation() - id.Generation(); index < uint64(len(right)) && right[index] == id {
+			return id, true
+		}
+	}
+	return ancestor, false
 }

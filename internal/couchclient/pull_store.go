@@ -70,6 +70,9 @@ func (p *puller) writeEdits(edits []store.Edit, result *pageResult) error {
 	failureCounts := result.countFailures()
 	for index := range edits {
 		edits[index].IsDeletedAtSource = edits[index].Deleted && result.deletedIDs[edits[index].ID]
+		if edits[index].IsDeletedAtSource {
+			edits[index].ParentChannels = result.parentChannels[revisionReference{edits[index].ID, edits[index].Path[0].String()}]
+		}
 		if edits[index].Deleted && failureCounts[edits[index].ID] > 0 {
 			edits[index].LastLeafError = errLiveLeafFailed
 		}

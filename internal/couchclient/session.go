@@ -72,6 +72,8 @@ func (r *replication) newDirection(writeBarrier barrierWriter) (direction, error
 type pageResult struct {
 	// deletedIDs has the documents of a pulled page that have no live leaf at the source. It changes only between batches.
 	deletedIDs map[string]bool
+	// parentChannels has store.Edit.ParentChannels for tombstones of the current batch.
+	parentChannels map[revisionReference][]string
 
 	end          cursor
 	last         bool

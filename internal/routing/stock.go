@@ -9,6 +9,8 @@ type Leaf struct {
 	IsDeleted bool
 	// HasFormerChannels tells that the copy from a stock peer has found that another branch holds, so the leaf is no move.
 	HasFormerChannels bool
+	// ParentChannels is empty, or the channels to which the parent of a tombstone has moved the document. The copy has skipped that parent.
+	ParentChannels []string
 	// Ancestors is the known path of the leaf, parent first, with consecutive generations. Push.StoredLeaves need none.
 	Ancestors []Revision
 }
@@ -36,10 +38,13 @@ func (p Push) isDescendant(descendant Revision, assignment Assignment) bool {
 func inferRequests(stored State, push Push) []Assignment {
 	current := stored.Current()
 	for _, leaf := range push.NewLeaves {
+		if len(leaf.ParentChannels) > 0 {
+			leaf.Channels = leaf.ParentChannels
+		}
 		if !stored.IsAssigned() {
 			return []Assignment{{Channels: leaf.Channels, Revision: leaf.Revision}}
 		}
-		if isStockMove(stored, push.StoredLeaves, leaf) {
+		if len(leaf.ParentChannels) > 0 || isStockMove(stored, push.StoredLeaves, leaf) {
 			return []Assignment{{Number: current.Number + 1, Source: current.Channels, Channels: leaf.Channels, Revision: leaf.Revision}}
 		}
 	}

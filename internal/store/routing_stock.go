@@ -15,6 +15,9 @@ func (h *Handle) routeStockEdit(t *transaction, c *change, edit *Edit, added *re
 	if added != nil {
 		leaf := describeLeaf(added, edit.Path)
 		leaf.HasFormerChannels = edit.HasFormerChannels
+		if h.database.isHub() && h.isTrusted() {
+			leaf.ParentChannels = edit.ParentChannels
+		}
 		push.NewLeaves = []routing.Leaf{leaf}
 		push.State.Deletions = h.inferStockDeletions(t, c, edit)
 		if !h.read.MeetsHistory(c.previous.Channels) {

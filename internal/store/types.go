@@ -107,6 +107,8 @@ type Edit struct {
 	HasPreviousOffer bool `json:",omitzero"`
 	// IsDeletedAtSource tells that the sender of a replicated tombstone has no live leaf of the document.
 	IsDeletedAtSource bool
+	// ParentChannels is routing.Leaf.ParentChannels for a replicated tombstone. It counts only on a hub, with full access.
+	ParentChannels []string `json:"-"`
 	// HasFormerChannels is routing.Leaf.HasFormerChannels for a replicated edit.
 	HasFormerChannels bool `json:",omitzero"`
 	// OverridesTombstone tells Resolve whether the author has seen a tombstone. Nil overrides all.
