@@ -16,3 +16,4 @@ Such a call loses nothing. No server or stock proxy is known to give that status
 
 **Tests.** `TestDocumentWhoseIDAProxyRefusesIsSetAside`, `TestPullIsolatesARevisionThatFailsItsWholeRequest` and `TestRefusalOfEveryBulkReadSetsNothingAside`.
 In six runs of twelve rounds, with random refusals and errors, a pull and a push gave the leaves, conflicts and channels of a copy without faults.
+A second tester model found `TestPushIsolatesARevisionThatAProxyRefuses` unchanged in its requests and assertions.

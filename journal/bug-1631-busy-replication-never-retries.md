@@ -13,3 +13,6 @@
 **Cost.** While a revision is set aside, a long continuous copy restarts every 30 s, or after ten times the duration of its retries and its first page. It then compares up to eight pages again, repeats the attachments in transit, and omits what those pages had written from `docs_written`.
 
 **Test.** `TestRetryIsDueBeforeTheEndOfTheFeedOnlyIfTheNextSessionResumes`.
+
+A tester model set one revision aside, and copied two attachments that take 60 s each, to and from CouchDB. The restart at 30 s repeated both once, and the pull ended after 93 s instead of 63 s. The push ended too.
+The next session begins with the interrupted page, and schedules no restart before that is complete.

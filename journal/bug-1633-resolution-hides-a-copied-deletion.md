@@ -11,3 +11,4 @@
 **Cost.** One more reference in `_bulk_get` for each further tombstone of such a document.
 
 **Test.** `TestCopiedDeletionGetsTheChannelsOfALosingTombstonesParent`.
+A second tester model copied random histories from CouchDB, and found no fault of this fix.

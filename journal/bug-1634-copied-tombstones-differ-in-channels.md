@@ -7,11 +7,14 @@ That is so in 6 of the 16 combinations of the loser's crew, the two tombstones' 
 
 **Cause.** The winner creates the document. `State.IsCopiedDeletion` requires that no tombstone has channels, so no parent is read.
 
-**Open.** Two fixes were considered, and neither was built:
+**Fix.** The copy reads the parent of each tombstone and their common ancestor. The branch that has changed the channels is assigned the order, by the `ParentChannels` of bug 1636.
+All 16 combinations reach the crew. `TestCopiedDeletionGetsTheChannelsOfTheBranchThatHasChangedThem` shows it.
+
+**Open.** After CouchDB's compaction, nothing tells which tombstone is the last crew's, so the winner's channels still hold. Two further fixes were considered, and neither was built:
 
 | Option | Objection |
 |---|---|
 | Write a tombstone with channels first | It may be the resolution of a former crew's edit. That crew would be assigned the order, and read the last crew's offline edit |
-| Let `IsCopiedDeletion` allow tombstones with channels | Every node derives the current channels from it, so it changes the routing of stored documents. It needs the simulation and a tester, and does not cover a winner with channels |
+| Let `IsCopiedDeletion` allow tombstones with channels | Every node derives the current channels from it, so it changes the routing of stored documents. A former crew would read the body that the last crew's tombstone has kept, and a winner with channels is not covered |
 
 **Test.** `TestCopiedDeletionGetsTheChannelsOfALosingTombstone`, which is expected to fail.
