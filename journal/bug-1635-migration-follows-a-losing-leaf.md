@@ -23,6 +23,6 @@ Random histories of 400 orders were copied four times from CouchDB. The table co
 | With its automatic compaction | 9, 8 | 0, 0 | 10, 6 | 10, 7 |
 
 **Cost.** Two more requests and a separate write for each such leaf. It is set aside while the source fails to read the ancestor.
-Without the ancestor's body, a losing reassignment no longer holds. If CouchDB later resolves a copied conflict against the current channels, a channel conflict is listed, as before.
+Without the ancestor's body, a losing reassignment from before the first copy no longer holds, and a loser holds if the winner has moved the order there and back between two copies (2 of 800 orders in two more seeds). If CouchDB later resolves a copied conflict against the current channels, a channel conflict is listed, as before.
 
 **Tests.** `TestCopiedReassignmentHoldsBesideAFormerCrewsLosingEdit`, and those of `internal/couchclient/pull_moves_test.go`.
