@@ -83,3 +83,6 @@ The reading found a second cause: the salvage compared whole ids, so it missed a
 3,000 seeds that always damage a node with a wide document did not reproduce the failure either, so the gain in the simulation is not measured.
 
 An earlier leaf still returns if the kept one forks from it, if it precedes the document's becoming wide, or if one merge brought several leaves across a gap. So does a peer's copy of an ancestor, as above.
+
+**Seed 950010765** is such a case. A damaged sector of a hub's log left 7 of an order's 47 live leaves, and the earlier leaf `4-563ac1`. Imports had superseded that one with a `revs_limit` of 1,
+before its kept child `5-10e6e2` arrived from another hub, so neither a path nor a lineage links the two. The checker is unchanged, so the seed is not in `failed_seeds`.
