@@ -8,11 +8,15 @@ The depot returns its record and a tablet the newest state, and the hub lists th
 **Cause.** The record holds stock edits, which have no dots. Each merge of the record issues a new dot, which the tablet's version vector does not cover.
 A fingerprint links such revisions, but only the lost disk had it: the tablet has pulled the order after that id was pruned.
 
-**Options.** Neither was built.
+**Options.** The first was not built.
 
 | Option | What stands in the way |
 |---|---|
 | The depot issues the dot, and forwards a native state | The hub infers moves and deletions from a stock push and its own leaves, which the depot lacks |
 | The hub derives the writer id from the record | Each forwarded push would add a writer id that is never trimmed. A record with several edits gets its counters from the state that it meets, so a second merge could issue one dot for another leaf |
+
+**Attempt.** Commit 8cd2f310 derives a writer id from each forwarded revision, which issues only that leaf's dot. Both merges then give the same dot, and the test passes.
+But 200 forwarded edits of one order left 200 entries in its version vector, where the present code leaves at most 2. They are never trimmed, and every tablet that holds the order gets them, also with two hubs.
+That permanent cost on ordinary traffic outweighs a conflict after a disk loss without a backup, so it was not merged. A device could also predict such an id, and cover the edit before it arrives.
 
 **Test.** `TestForwardedStockRevisionDoesNotReturnAsAConflictOnAnEmptyHub` is expected to fail. The checker is unchanged, so the seed is not in `failed_seeds`.
