@@ -9,3 +9,5 @@ pending record, and here it answers with a removal. Reads of the photo fail with
 so serving it needs an access rule. `TestSenderCanFetchTheAttachmentOfItsPendingRecord` is expected to fail, and covers the first part.
 
 **One attempt,** 70abca9c, is in history only. Its test failed once with a continuous link, for an unknown reason.
+
+**Seeds 950014077 and 950016390** show it too, the second on a depot. In each, the damaged file belongs to a document that the node lists as refused and in the quarantine. They are not in `failed_seeds`.
