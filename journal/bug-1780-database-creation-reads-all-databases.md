@@ -17,3 +17,6 @@ The file's format is the same.
 A constant cost needs a file that is appended to, which is a new format. A deletion or a change of a link still reads all databases.
 
 **Tests.** `TestDatabaseCreationDoesNotReadTheOtherDatabases` counts allocations; without the fix, 300 other databases raise them from 193 to 2,137. `TestCatalogCopyEqualsTheCatalogAfterEachUpdate` checks the file.
+
+**A tester model** mixed creations, deletions and link changes from four clients on a real server, killed it, and then zeroed every table and ran `coppice repair`. In four runs, the file equalled a full encoding,
+and no acknowledged change was lost. The repairs kept all 155-161 databases and 47-65 links. It found no bug.

@@ -9,3 +9,5 @@ Ten times the leaves, 2,000 against 200, now take 13 times the processor time, o
 A `union` array to which every loser adds is still quadratic, as is its response.
 
 **Tests.** `TestMergeStepsAllocateInProportionToTheLeaves` and `BenchmarkScalingOfMergeSteps` fail without the fix. `TestProjectionHasTheChangesOfTheWholeResult` compares both ways on 12,000 random merge steps.
+
+**A tester model** wrote 900 random conflicts with nested values, attachments and `max`, `union` and `by_index` rules to a server of dc4ce88c, and restarted it with the fix. All 1,800 `_diff` responses, with and without `merged=true`, kept their bytes.

@@ -35,8 +35,33 @@ A scan that matches everything had slowed since [the earlier figures](performanc
 Alternating with its parent, in `bench api -phases scan`, it reads 126, 135 and 75 thousand a second, against 195, 192 and 205; the VM waited for its host in the run of 75.
 A page now has 256 KiB instead of 2 MiB, and each starts its parallel readers again. That bounds the memory of stalled responses, so it stays.
 
+Two small changes did not help. In `bench api`, the scan read 127-145 thousand documents a second before them (three runs):
+
+| Change | Reason | Thousand documents a second |
+|---|---|---|
+| A busy server has 32 MiB of heap headroom also without sync sessions | With cgo, a profile showed 37% of the time in the collector, against 8% in 0.5.0 | 130-143, in six runs |
+| That, and the rows of a batch are allocated at once | `readCandidates` itself made about a tenth of the scan's allocations | 130-145, in three runs |
+
+The guess was wrong because it came from a build with cgo, whose live heap is 4 MiB. The timed builds have none, so their memtables are in the heap. Neither change was kept, or timed with cgo.
+
+## `aged` does not stall
+
+With 10 tablets, beside eleven other storms, `aged` had not ended within 150 s. Its set-up is slower, and its catch-up is faster. These six runs, with seeds 1 to 3, ran at the same time on five cores each, and had no violation.
+
+| | 0.5.0 | 675dc8f0 |
+|---|---|---|
+| Ageing, in which one tablet restarts and writes for each writer id, s | 92-93 | 115 |
+| Load; first syncs and edits, s | 7.7-8.1; 7.8-8.2 | 7.8-8.3; 11.0-11.5 |
+| Catch-up p50, ms | 854-960 | 412-632 |
+| Hub CPU, ms | 177-194 | 103-119 |
+| KB with a checkpoint; of a first sync | 316-325; 4,268-4,298 | 207-216; 3,207-3,351 |
+
+## The slower load
+
+The load of a `lan` storm with 200 tablets took 4.4-5.1 s in three runs. That of 0.5.0 took 3.0 and 4.8 s; its third run printed nothing within 60 s, which was not examined.
+In one hub's profile, `_bulk_docs` takes no more time than before, 5.2-5.9 s against 5.4-7.6. The sync with its peer takes 5.1-5.6 s against 1.9-2.4, of which `Handle.Merge` has 2.9-3.3 against 1.0-1.5.
+
 ## Open
 
-- **`aged`** with 10 tablets, beside eleven other storms, did not end within 150 s. That of 0.5.0 did, with 331 KB for a catch-up and 4,152 KB for a first sync. The slower phase was not identified.
-- The slower load of a storm's documents was not profiled.
+- Why the sync between hubs costs more during a load, and why the ageing is slower, was not identified.
 - With `slow-disk` and `starve`, tablet to tablet p99 was 0.77 and 0.45 s, against 0.50-0.53 and 0.18-0.25 s [earlier](performance-history.md#failover). Each ran once, and both meet the target.
