@@ -44,6 +44,10 @@ Two small changes did not help. In `bench api`, the scan read 127-145 thousand d
 
 The guess was wrong because it came from a build with cgo, whose live heap is 4 MiB. The timed builds have none, so their memtables are in the heap. Neither change was kept, or timed with cgo.
 
+## `_changes`
+
+The feed looked up the request's `User-Agent` for each row, which took 9% of its handler's time. It now does so once. In `bench api -phases changes -duration 4s`, three runs listed 1,739-1,823 thousand rows a second, and the two of its parent between them 1,606-1,609.
+
 ## `aged` does not stall
 
 With 10 tablets, beside eleven other storms, `aged` had not ended within 150 s. Its set-up is slower, and its catch-up is faster. These six runs, with seeds 1 to 3, ran at the same time on five cores each, and had no violation.
