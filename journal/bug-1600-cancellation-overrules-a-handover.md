@@ -15,3 +15,5 @@ That order is safe for a target that saw the cancellation first: it deletes its 
 Before, that was so for half of the pairs of hub names. A concurrent removal of the target was [bug 1840](bug-1840-handover-to-a-removed-hub.md).
 
 **Test.** `TestHandoverOutranksConcurrentChanges`.
+
+**Retest.** A tester model repeated the first case, and ran a drain, four changes of the move and a removal of the source beside a handover. The maps converged, and no read got a 404.

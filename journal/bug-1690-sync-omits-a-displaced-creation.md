@@ -13,3 +13,6 @@ The last scan of a sync would offer the record. But a sync skips that scan if a 
 **Cost.** A sync on a depot that stores a record meanwhile also waits for the edits up to its last scan.
 
 **Test.** `TestSyncUploadsACreationThatIsDisplacedMeanwhile`. It failed in 40 of 40 runs without the fix.
+
+**Retest.** A tester model could not reach this race on real processes, with or without the fix. It measured the cost once on a depot whose clients wrote faster than its uplink, while records arrived:
+successive syncs took 3, 18 and over 60 s, against 1, 3, 6, 15 and 38 s at dc4ce88c. With spare bandwidth, both took under 0.4 s.

@@ -13,3 +13,5 @@ But each delivery ended the search, and each retry of the push started another, 
 **Cost.** None. The sender still waits for a whole timeout, so its answer comes no earlier than for content that no node has.
 
 **Test.** `TestSearchEndsForASenderThatMayNotReadTheSuppliedContent`.
+
+**Retest.** On real processes, a tester model saw no record after 70 s at dc4ce88c. With the fix it came after 16 s, also from a holder of 0.5.0. The sender read nothing of the other creation, and a release kept both photos.

@@ -18,3 +18,5 @@ The upstream still checks each edit that it confirms. A retry uses the plain hav
 **Tests.** `TestAuthorRemovesADocumentThatItsDepotRetains` and `TestDepotThatHasForwardedAnEditReceivesTheReturnedDocumentWhole`.
 
 A tester model met this on separate processes as [bug 1663](bug-1663-tablet-keeps-an-order-of-its-former-crew.md), and confirmed the fix there.
+
+**Retest.** A tester model showed the bug and its fix on real processes, also with tablets of 0.4.0 and 0.5.0, and two restores. Random runs in which depots lost and regained channels lost no edit. It found [bug 1841](bug-1841-chained-depot-retains-after-a-restore.md).

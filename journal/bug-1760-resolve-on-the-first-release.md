@@ -13,3 +13,4 @@
 **Cost.** A server of 0.1.0 now refuses every resolution by this command. Its own executable still resolves there.
 
 **Test.** `TestResolveOnTheReleaseLosesNoAttachment` now runs against all five releases. It had been skipped for those that do not sync.
+A tester model confirmed that it fails against 0.1.0 without the fix.
