@@ -25,3 +25,22 @@ func TestHubCopiesALostMoveOnlyFromFullAccessAndWithinTheLimit(t *testing.T) {
 		}
 	}
 }
+
+// The hub has lost two moves of an old tablet, from "a" to "b" and on to "c". The sender has only the second.
+func TestHubAcceptsALostMigratedMoveFromAHolder(t *testing.T) {
+	stored := Normalize(State{Assignments: []Assignment{{Channels: []string{"a"}, IsReadByAuthor: true, IsFinal: true, IsMigrated: true}}})
+	pushed := stored.addAssignment(Assignment{Number: 2, Source: []string{"b"}, Channels: []string{"c"}, Author: "old", IsFinal: true, IsMigrated: true, Time: 1})
+	for name, test := range map[string]struct {
+		sender   Access
+		expected Reason
+	}{
+		"full access": {Access{Name: "tablet", ReadAll: true, WriteAll: true}, ReasonNone},
+		"a holder":    {Access{Name: "tablet", Read: []string{"a", "c"}, WriteAll: true}, ReasonNone},
+		"no holder":   {Access{Name: "tablet", Read: []string{"b", "c"}, WriteAll: true}, ReasonMoveForbidden},
+	} {
+		admission := Admit(Server{IsHub: true}, test.sender, stored, Push{State: pushed})
+		if admission.Reason != test.expected || test.expected == ReasonNone && !slices.Equal(admission.State.Channels(), []string{"c"}) {
+			t.Errorf("%s: Admit() = %+v, expected the reason %q", name, admission, test.expected)
+		}
+	}
+}

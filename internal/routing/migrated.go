@@ -25,8 +25,9 @@ func (a Assignment) IsSalvaged() bool { return a.IsMigrated && a.Time == salvage
 
 // mayReplaceChannels reports whether the migrated move a may follow an assignment of channels.
 // A move without an Author is derived, and so judged by its sender's grants, or its author has full access.
+// A final one is also judged by its sender's grants, because its Source may come from a move that the server lacks.
 func (a Assignment) mayReplaceChannels(channels []string) bool {
-	return a.Author == "" || sharesChannel(a.Source, channels) || len(a.Source)+len(channels) == 0
+	return a.IsFinal || a.Author == "" || sharesChannel(a.Source, channels) || len(a.Source)+len(channels) == 0
 }
 
 // selectMigratedSource returns the Source with which a depot issues the migrated move request after current: the channels of the
