@@ -126,6 +126,23 @@ func TestReaderAtALaggingDepotReportsOnlyItsOwnEdits(t *testing.T) {
 	})
 }
 
+// The depot sends its whole list once. Its later acknowledgements list only downloads, because "own" sorts after them.
+func TestConnectedReaderAtALaggingDepotKeepsItsOwnEditListed(t *testing.T) {
+	runFleetTest(t, func(_ *testing.T, f *fleet) {
+		reader, _ := f.addLaggingReader(protocol.MaxReportedDeferred+1, false)
+		reader.edit("own", "crew")
+		time.Sleep(5 * time.Minute)
+		for index := range 8 {
+			f.members["depot"].edit(fmt.Sprintf("later-%d", index), "crew")
+			for range 5 {
+				time.Sleep(time.Second)
+				reader.requireUploadState("own", uploads.StateRefused)
+				reader.requireBacklog(1, 1)
+			}
+		}
+	})
+}
+
 func TestConnectedReaderReportsTheOnlyCopyOnceItsDepotReachesTheHub(t *testing.T) {
 	runFleetTest(t, func(_ *testing.T, f *fleet) {
 		reader, restoreHub := f.addLaggingReader(1, false)

@@ -106,7 +106,7 @@ func (r *uploadRecorder) recordReplicas(m *protocol.Acknowledgement) {
 		l.database.SetHubEpochID(l.shard.QualifyName(""), m.Report.HubEpochID)
 	}
 	l.mutex.Lock()
-	m = r.completeDeferredLocked(m)
+	m = m.CompleteDeferred(&r.longDeferred)
 	previous := r.replicas
 	r.replicas = r.tracker.advance(isFullReplica(l.node.options.Role, l.settings.Channels), r.peer, m)
 	current, acknowledged := r.replicas, r.tracker.acknowledged
@@ -132,21 +132,6 @@ func (r *uploadRecorder) recordReplicas(m *protocol.Acknowledgement) {
 	}) {
 		l.database.AnnounceReplicaLoss()
 	}
-}
-
-// completeDeferredLocked returns m with the whole list of deferred documents, if that is known. A server sends a
-// long list once, and again in the first settled acknowledgement after each change.
-func (r *uploadRecorder) completeDeferredLocked(m *protocol.Acknowledgement) *protocol.Acknowledgement {
-	switch {
-	case !m.Settled:
-	case len(m.Deferred) > protocol.MaxReportedDeferred:
-		r.longDeferred = m.Deferred
-	case m.DeferredCount > protocol.MaxReportedDeferred && m.DeferredCount == uint64(len(r.longDeferred)):
-		completed := *m
-		completed.Deferred = r.longDeferred
-		return &completed
-	}
-	return m
 }
 
 // listSessionsLocked returns the recorders of the sessions whose Replicas count.

@@ -196,6 +196,21 @@ type Acknowledgement struct {
 	MergedSequence uint64
 }
 
+// CompleteDeferred returns m with the whole list of deferred documents, if that is known. A server sends a long list once,
+// and again in the first settled acknowledgement after each change. longDeferred keeps that list between the calls of a session.
+func (m *Acknowledgement) CompleteDeferred(longDeferred *[]Deferral) *Acknowledgement {
+	switch {
+	case !m.Settled:
+	case len(m.Deferred) > MaxReportedDeferred:
+		*longDeferred = m.Deferred
+	case m.DeferredCount > MaxReportedDeferred && m.DeferredCount == uint64(len(*longDeferred)):
+		completed := *m
+		completed.Deferred = *longDeferred
+		return &completed
+	}
+	return m
+}
+
 // Delivery tells how far a receiver is complete while documents are in transfer.
 type Delivery struct {
 	// Every change up to Through is merged or refused.

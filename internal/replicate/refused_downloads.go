@@ -65,14 +65,20 @@ func (h *hintRegistry) hasLostPosition(database *store.Database, positions []pro
 type downloadIndex struct {
 	through    uint64
 	isDownload map[string]bool
+	// longDeferred is the argument of Acknowledgement.CompleteDeferred. It includes the downloads.
+	longDeferred []protocol.Deferral
 }
 
 // omitRefusedDownloads removes the states that a server has sent from the deferrals of m, if m has MayLackDownloads.
 func (s *session) omitRefusedDownloads(ctx context.Context, m *protocol.Acknowledgement) error {
-	if !m.MayLackDownloads || s.options.IsFromServer == nil || s.local.Role != tabletRole {
+	if s.options.IsFromServer == nil || s.local.Role != tabletRole {
 		return nil
 	}
 	index := &s.downloadIndex
+	deferred := m.CompleteDeferred(&index.longDeferred).Deferred
+	if !m.MayLackDownloads {
+		return nil
+	}
 	if index.isDownload == nil {
 		index.isDownload = make(map[string]bool)
 	}
@@ -88,11 +94,11 @@ func (s *session) omitRefusedDownloads(ctx context.Context, m *protocol.Acknowle
 		}
 		index.through, isComplete = page.Through, page.Complete
 	}
-	unlistedCount := m.DeferredCount - min(m.DeferredCount, uint64(len(m.Deferred)))
+	unlistedCount := m.DeferredCount - min(m.DeferredCount, uint64(len(deferred)))
 	if unlistedCount > 0 {
-		unlistedCount = min(unlistedCount, index.countOwnStatesAfter(m.Deferred))
+		unlistedCount = min(unlistedCount, index.countOwnStatesAfter(deferred))
 	}
-	m.Deferred = slices.DeleteFunc(m.Deferred, func(entry protocol.Deferral) bool { return index.isDownload[entry.ID] })
+	m.Deferred = slices.DeleteFunc(slices.Clone(deferred), func(entry protocol.Deferral) bool { return index.isDownload[entry.ID] })
 	m.DeferredCount = uint64(len(m.Deferred)) + unlistedCount
 	return nil
 }
