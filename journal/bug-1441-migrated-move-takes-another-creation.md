@@ -29,3 +29,5 @@ A move that a depot has accepted before its own upgrade has no known author, and
 **Result.** On separate processes with a tablet of 0.5.0, 4 of 11 histories leaked before, and none after.
 
 **Tests.** `TestMigratedMoveOfADepotsCreationDoesNotMoveTheHubsCreation`, `TestMigratedMoveToADepotsCreationFollowsOnlyAChannelOfItsAuthor` and `TestMigratedMoveThroughALaggingDepotDoesNotUndoAMoveToAnotherCrew`.
+
+A tester model ran 2,400 causally ordered writes with random moves by tablets of 0.5.0 through three depots that were cut off at random. No move was ignored or quarantined. A restore of the hub showed bug 1880.

@@ -39,3 +39,6 @@ The first replaces a test that required the refusal. `TestReaderWithTheOnlyCopyR
 
 **Still open.** A depot that is connected, but to another cut-off depot or before it has pulled the order, and a gateway. Two depots that are each other's upstream would keep a relayed flag set or unset, so none was built.
 `TestReaderAtADepotBehindACutOffDepotHasNoRefusedDocument` is expected to fail.
+
+A tester model found bug 1881, and one more open case: the hub restarts after the reader's pull, and the reader syncs with it again. Its ledger then forgets the epoch of those downloads, so the disconnected depot's refusals count as before the fix.
+`TestReaderOfARestartedHubAtALaggingDepotHasNoRefusedDocument` is expected to fail. No fix was tried, because that epoch is also the reader's evidence that a server still has the state.

@@ -168,6 +168,22 @@ func TestReaderAtADepotBehindACutOffDepotHasNoRefusedDocument(t *testing.T) {
 	})
 }
 
+func TestReaderOfARestartedHubAtALaggingDepotHasNoRefusedDocument(t *testing.T) {
+	knownbug.ExpectFailure(t, 310, "reader reports {State:refused")
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		reader, _ := f.addLaggingReader(1, true)
+		hub, depot := f.members["hub"], f.members["depot"]
+		depot.stop()
+		hub.restartFrom(hub.disk)
+		reader.sync()
+		hub.stop()
+		depot.restartFrom(depot.disk)
+		waitUntilQuiescent()
+		_, _ = reader.Sync(t.Context(), databaseName, nil)
+		reader.requireUploadState("order-0000", uploads.StateUploaded)
+	})
+}
+
 func TestWriterOfAnotherChannelAtALaggingDepotHasNoRefusedDocument(t *testing.T) {
 	runFleetTest(t, func(_ *testing.T, f *fleet) {
 		f.failOverReader(false, "reports").requireBacklog(0, 0)
