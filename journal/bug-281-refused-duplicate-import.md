@@ -14,3 +14,8 @@ revision id, which is a hash of its content, and would confirm a counter that no
 
 **Still open.** The push is now a pending record without a client, which the hub judges by the depot's grants. Acknowledging it would confirm a guessed revision id.
 The test now checks the refusal, and that a discard ends it. `TestDepotWithoutAGrantListsNoRefusalOfARevisionThatTheHubHas` is expected to fail.
+
+**A revoked author.** A tester model found the same refusal in a run of the [promise check](promises-of-0.6.0.md), and repeated it on real processes. A cut-off depot holds a tablet's push as a pending record,
+the hubs get that edit by another route, and the tablet is revoked. `receiveRecord` refuses the record although the document covers it, so as not to confirm a revision id. The hub deletes its own copy.
+The depot then never catches up, and names a quarantine that is empty. A discard on the depot ends that. Without the revocation the depot catches up. No fix was tried.
+`TestDepotCatchesUpWithACoveredRecordOfARevokedTablet` is expected to fail.

@@ -78,7 +78,7 @@ Another tester model traced the leads, and reviewed each exemption that the chec
 | H: a release after a server's disk loss suspends the checks of that order's channels and secrecy | A leak before the release | Only from the release on. The release already required a move or creation before the loss |
 | H: a damaged node's "other creation" of a wide document is released | Only bug 737 | Kept |
 
-O gained one exemption. A seed left a revoked tablet's records in the quarantine, as security.md states, so O now releases records with that reason.
+With new seeds, 18 of a round's 20 runs passed. One had the unexplained `unknown_base` below. In the other, O reported a depot that never caught up after a tablet's revocation: a further case of **bug 281**, for which it has no exemption.
 
 **`unknown_base`.** F now classifies each final case by the bodies. Of 56, 41 had a deleted leaf, 7 a resolution on each side, 3 conflicting common ancestors, and 4 a lost disk.
 history.md omitted the third cause, and named only resolutions for the first. One case, an order with 12 live leaves, had none of these signs and did not recur. F then requires a history row for each edit.
