@@ -10,3 +10,5 @@ The depot's `/_up` answered 503 for good, and `coppice status --wait` failed. A 
 **Cost.** A database that the groups grant later needs a `[[link]]` on the node, as it does for a row with its own grants.
 
 **Test.** `TestFleetAddLinksOnlyTheDatabasesThatGroupsGrant`.
+
+A tester model checked `fleet add` of a sharded fleet, which does not resolve the groups. It need not: `fleet init`, `fleet add` and `fleet shard` refuse a second database there.

@@ -11,3 +11,5 @@ and the refusal of bug 1500 is not part of the verdict. A hub with orders starts
 **Fix.** The link also pulls while the verdict has `AwaitsFirstSync`. Six of six runs then passed.
 
 **Test.** `TestEmptyDepotServesOnceItsHubHasAWitness`.
+
+A tester model then started a new depot before its hubs, also behind another depot and behind gateways. It served each time.

@@ -11,6 +11,9 @@ Before that fix, the hub rejected all earlier tokens.
 
 **Cost.** The file grows by one signed statement for each name that was ever revoked or replaced.
 
-**Left.** Groups and users still return only from a depot or a backup. Without them, a token that names a group is refused, and one whose grants `group move --drop-grants` had removed has them again.
+**Left.** Users still return only from a backup. Groups were [bug 1920](bug-1920-fleet-record-lacks-memberships.md).
 
 **Test.** `TestOnlyHubOnAnEmptyDiskKeepsRevocationsThatNoDepotReturns`.
+
+A tester model then tried a reissued name, an older backup, 8,000 revocations, a directory that had become read-only, and kills during the write of the file. It found [bug 1923](bug-1923-interrupted-restore-of-the-fleet-record.md).
+A kill during the write leaves the earlier file intact, and a temporary file beside it.

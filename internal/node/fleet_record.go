@@ -36,12 +36,12 @@ func (n *Node) keepsFleetRecord() bool {
 	return n.options.LoadFleetRecord != nil && n.options.Role == RoleHub && len(n.options.Links) == 0 && !n.options.ManualOnly && !n.store.IsDetached()
 }
 
-// restoreFleetRecord precedes inspectDisk. It writes the statements last, so the next start repeats an interrupted call.
+// restoreFleetRecord precedes inspectDisk. It writes the keys last, so the next start repeats an interrupted call.
 func (n *Node) restoreFleetRecord() error {
 	if !n.keepsFleetRecord() {
 		return nil
 	}
-	if records, err := n.store.Database(authDatabase); err == nil && records.DurableSequence() > 0 {
+	if records, err := n.store.Database(authDatabase); err == nil && records.DurableSequence() > 0 && (!records.NeedsRecovery() || auth.MayHaveKey(records)) {
 		return nil
 	}
 	encoded, err := n.options.LoadFleetRecord()

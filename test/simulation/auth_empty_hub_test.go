@@ -1,12 +1,15 @@
 package simulation
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
 	"testing"
 	"time"
 
 	"github.com/portmere/coppice/internal/auth"
+	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/test/require"
 )
 
 // A hub with upstreams instead of peers serves on an empty disk while it reaches none. Only the depot has the revocation.
@@ -139,6 +142,55 @@ func TestOnlyHubOnAnEmptyDiskKeepsRevocationsThatNoDepotReturns(t *testing.T) {
 		time.Sleep(quietTime)
 		for _, s := range servers {
 			s.requireReply(t, nextToken, "GET /orders", http.StatusOK, "")
+			s.requireReply(t, stolenToken, "GET /orders", http.StatusUnauthorized, "revoked")
+		}
+	})
+}
+
+// Bug 1920.
+func TestOnlyHubOnAnEmptyDiskKeepsMembershipsThatNoDepotReturns(t *testing.T) {
+	runAuthScenario(t, 1, func(t *testing.T, f *authFleet, depot *authServer) {
+		hub := f.hubs[0]
+		token := f.requestToken(hub, "tablet", auth.RoleTablet, auth.DefaultLifetime).Token
+		require.NoError(t, hub.process.authenticator.PutGroup(auth.Group{Name: "crew", Grants: auth.Grants{databaseName: {Read: []string{"crew"}, Write: []string{"crew"}}}}))
+		require.NoError(t, hub.process.authenticator.MoveToGroups(auth.MoveRequest{Names: []string{"tablet"}, Groups: []string{"crew"}, DropGrants: true}))
+		time.Sleep(quietTime)
+		servers := []*authServer{hub, depot}
+		for _, s := range servers {
+			s.replaceDisk(nil)
+		}
+		f.startServers()
+		time.Sleep(quietTime)
+		for _, s := range servers {
+			for channel, expectedStatus := range map[string]int{"crew": http.StatusCreated, "other": http.StatusForbidden} {
+				if status, reply := s.sendRequest(token, http.MethodPut, "/orders/"+s.name+channel, fmt.Sprintf(`{"channels":[%q]}`, channel)); status != expectedStatus {
+					t.Errorf("a write to channel %q on %s: %d %s, expected %d", channel, s.name, status, reply, expectedStatus)
+				}
+			}
+		}
+	})
+}
+
+// Bug 1923. An invalid id ends the first start before the revocation is stored, as a kill between two transactions does.
+func TestOnlyHubRepeatsAnInterruptedRestoreOfItsFleetRecord(t *testing.T) {
+	runAuthScenario(t, 1, func(t *testing.T, f *authFleet, depot *authServer) {
+		hub := f.hubs[0]
+		stolenToken := f.requestToken(hub, "stolen", auth.RoleTablet, auth.DefaultLifetime).Token
+		hub.requireReply(t, "", "DELETE /_credentials/stolen", http.StatusOK, "")
+		time.Sleep(quietTime)
+		hub.replaceDisk(nil)
+		depot.replaceDisk(nil)
+		invalidRecord := bytes.Replace(*hub.fleetRecord.Load(), []byte("revocation:stolen"), []byte("_revocation:stolen"), 1)
+		if opened, err := node.Open(node.Options{
+			Name: hub.name, Role: node.RoleHub, Store: hub.buildStoreOptions(hub.image), LoadFleetRecord: func() ([]byte, error) { return invalidRecord, nil },
+		}); err == nil {
+			t.Fatalf("the hub has stored a record with an invalid id; Close: %v", opened.Close())
+		}
+
+		f.startServers()
+		time.Sleep(quietTime)
+		for _, s := range []*authServer{hub, depot} {
+			s.requireReply(t, f.fleetToken, "GET /orders", http.StatusOK, "")
 			s.requireReply(t, stolenToken, "GET /orders", http.StatusUnauthorized, "revoked")
 		}
 	})

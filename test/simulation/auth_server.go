@@ -37,6 +37,8 @@ type authServer struct {
 	link  node.Link
 	// nodeName, if set, replaces name everywhere but in the network.
 	nodeName string
+	// isUnsharded marks a depot that is no gateway, in a sharded fleet.
+	isUnsharded bool
 
 	image  *vfs.MemFS
 	backup []byte
@@ -120,7 +122,7 @@ func (s *authServer) startProcess() {
 		s.fleetRecord.Store(&record)
 		return nil
 	}
-	isSharded := f.configuration.ShardCount > 0
+	isSharded := f.configuration.ShardCount > 0 && !s.isUnsharded
 	if isSharded && s.link.Token != "" && s.role != node.RoleTablet {
 		s.addShardOptions(&options)
 	}

@@ -101,6 +101,13 @@ func (d *Directory) ListGroups() (names []string) {
 	return names
 }
 
+// ListKeys returns the key of every record, in any order. That includes removed groups.
+func (d *Directory) ListKeys() []Key {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return slices.Collect(maps.Keys(d.records))
+}
+
 // GetMembership returns the current definition of subject: that of its record, or else that of its token.
 func (d *Directory) GetMembership(subject Subject) Definition {
 	d.mutex.RLock()

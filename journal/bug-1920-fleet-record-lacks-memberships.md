@@ -1,0 +1,14 @@
+# Bug 1920: the only hub on an empty disk gave a token its dropped grants again
+
+**Found** by a tester model, from the journal of [bug 1823](bug-1823-fleet-record-lacks-revocations.md), and confirmed on separate processes. It was never released.
+
+**How it showed.** `group move --drop-grants` moves a tablet to another crew. The only hub and its depot then start on empty disks. The token read its former crew's orders on both, and not those of its new crew.
+If the depot kept its disk, the move returned.
+
+**Cause.** A membership record overrides the grants in a token. The fleet record had the keys that make the token valid, but not that record.
+
+**Fix.** It has every membership and every group, so tokens resolve as they do after the restore of a backup.
+
+**Cost.** With 40,000 moved credentials the file has 14 MB instead of 3 KB, and an update takes 1.5 s of one core instead of 0.08 s (one run on a busy machine). Updates run in the background, a second apart or more, and a revocation reaches the file that much later.
+
+**Test.** `TestOnlyHubOnAnEmptyDiskKeepsMembershipsThatNoDepotReturns`.
