@@ -26,3 +26,7 @@ Random histories of 400 orders were copied four times from CouchDB. The table co
 Without the ancestor's body, a losing reassignment from before the first copy no longer holds, and a loser holds if the winner has moved the order there and back between two copies (2 of 800 orders in two more seeds). If CouchDB later resolves a copied conflict against the current channels, a channel conflict is listed, as before.
 
 **Tests.** `TestCopiedReassignmentHoldsBesideAFormerCrewsLosingEdit`, and those of `internal/couchclient/pull_moves_test.go`.
+
+**Retest.** A tester model copied 30 scripted histories from CouchDB, some with attachments, and ran continuous replication in both directions with 300 orders and three seeds, one with a killed hub.
+A proxy failed the added reads in 11 ways, and the next copy had the right channels each time. It found bugs [1940](bug-1940-compacted-reversed-move.md) and [1941](bug-1941-indirect-copy-loses-routing.md).
+On a busy machine, 2,000 orders that all have such a conflict took 2.8 to 3.8 s, against 0.5 to 0.6 s with dc4ce88c.

@@ -17,3 +17,5 @@ In the four of those six that were read, a resolution had discarded the reassign
 **Open.** If the tombstone has no channels and CouchDB has compacted its parent, no server knows the last crew, as in [bug 15](bug-15-migrated-documents-lose-routing.md).
 
 **Tests.** `TestDeletionThatFollowsAnUncopiedReassignmentReachesTheLastCrew` and `TestTombstoneWithChannelsStandsForACompactedReassignment`. `TestDeletionThatFollowsACompactedReassignmentReachesTheLastCrew` is expected to fail.
+
+**Retest.** The retest of [bug 1635](bug-1635-migration-follows-a-losing-leaf.md) covered this fix too. On a busy machine, 10,000 tombstones that skip a revision took 1.4 to 2.2 s, against 1.2 to 1.6 s with dc4ce88c.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -98,4 +99,26 @@ func TestCopiedLeafIsSetAsideWhileTheCommonAncestorIsUnreadable(t *testing.T) {
 		}
 	}
 	requireOrderRouting(t, f.target, "other")
+}
+
+// The source has compacted revision b, which has moved the order to other. The winner has moved it back, and the loser is an edit of b.
+func TestCopiedWinnerHoldsAfterACompactedMoveAndItsReversal(t *testing.T) {
+	knownbug.ExpectFailure(t, 1940, `the order has the channels ["other"]`)
+	f := newFixture(t, false)
+	writeEdits(t, f.source, newBranchEdit("a", "crew"))
+	f.replicate()
+	writeEdits(t, f.source, newBranchEdit("dcba", "crew"), newBranchEdit("eba", "other"))
+	f.replicate()
+	requireCrewChannel(t, f.target)
+}
+
+// A copy into a sharded fleet ends with such a push.
+func TestPushedReassignmentHoldsBesideAFormerCrewsLosingEdit(t *testing.T) {
+	knownbug.ExpectFailure(t, 1941, `the order has the channels ["former"]`)
+	f := newFixture(t, true)
+	writeEdits(t, f.source, newBranchEdit("cba", "crew"))
+	f.replicate()
+	writeEdits(t, f.source, newBranchEdit("da", "former"))
+	f.replicate()
+	requireCrewChannel(t, f.target)
 }
