@@ -9,3 +9,5 @@
 **Fix.** With several ids, the command lists the quarantine first. It goes on after a 404 if that record was listed then, and is no longer. Any other id still exits with 3.
 
 **Test.** `TestQuarantineReleaseContinuesAfterARemovedDuplicate`.
+
+A second tester model repeated the scenario on separate processes, and it passed.

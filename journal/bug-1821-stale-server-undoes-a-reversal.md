@@ -12,3 +12,5 @@ It then took the reversed upstreams, although the manual says that a cut-off ser
 **Cost.** While two hubs are separated, a device that has seen the later change of one ignores an earlier move by the other. It follows once they have synced.
 
 **Test.** `TestCutOffDepotDoesNotMoveATabletThatMissedAReversedChange`.
+
+A second tester model repeated the scenario on separate processes, and it passed.

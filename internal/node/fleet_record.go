@@ -3,11 +3,13 @@ package node
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"time"
 
 	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/auth/statement"
@@ -32,6 +34,32 @@ type fleetRecord struct {
 	Witnesses map[string]map[string]witnessRecord `json:"witnesses,omitempty"`
 }
 
+// A fleetRecordFile detects damage, because the hub trusts a restored fleetRecord as it does its own disk.
+type fleetRecordFile struct {
+	SHA256 [sha256.Size]byte `json:"sha256"`
+	Record jsontext.Value    `json:"record"`
+}
+
+func encodeFleetRecord(record fleetRecord) ([]byte, error) {
+	content, err := json.Marshal(record, json.Deterministic(true))
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(fleetRecordFile{sha256.Sum256(content), content})
+}
+
+func decodeFleetRecord(encoded []byte) (record fleetRecord, err error) {
+	var file fleetRecordFile
+	if err := json.Unmarshal(encoded, &file); err != nil {
+		return record, err
+	}
+	if sha256.Sum256(file.Record) != file.SHA256 {
+		return record, errors.New("its SHA-256 checksum does not match; restore a backup, or an intact copy of that file")
+	}
+	err = json.Unmarshal(file.Record, &record)
+	return record, err
+}
+
 func (n *Node) keepsFleetRecord() bool {
 	return n.options.LoadFleetRecord != nil && n.options.Role == RoleHub && len(n.options.Links) == 0 && !n.options.ManualOnly && !n.store.IsDetached()
 }
@@ -48,8 +76,8 @@ func (n *Node) restoreFleetRecord() error {
 	if err != nil || encoded == nil {
 		return err
 	}
-	var record fleetRecord
-	if err := json.Unmarshal(encoded, &record); err != nil || len(record.Statements) == 0 {
+	record, err := decodeFleetRecord(encoded)
+	if err != nil || len(record.Statements) == 0 {
 		return err
 	}
 	n.logger.Warn("the data directory is empty, but this hub has had depots; waiting for them to return the credentials and documents")
@@ -112,7 +140,7 @@ func (n *Node) updateFleetRecord(ctx context.Context, records *store.Database) e
 	if err != nil {
 		return err
 	}
-	encoded, err := json.Marshal(record, json.Deterministic(true))
+	encoded, err := encodeFleetRecord(record)
 	if err != nil {
 		return err
 	}

@@ -2,10 +2,15 @@ package simulation
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/node"
@@ -180,11 +185,17 @@ func TestOnlyHubRepeatsAnInterruptedRestoreOfItsFleetRecord(t *testing.T) {
 		time.Sleep(quietTime)
 		hub.replaceDisk(nil)
 		depot.replaceDisk(nil)
-		invalidRecord := bytes.Replace(*hub.fleetRecord.Load(), []byte("revocation:stolen"), []byte("_revocation:stolen"), 1)
+		var file map[string]jsontext.Value
+		require.NoError(t, json.Unmarshal(*hub.fleetRecord.Load(), &file))
+		content := jsontext.Value(bytes.Replace(file["record"], []byte("revocation:stolen"), []byte("_revocation:stolen"), 1))
+		invalidRecord, err := json.Marshal(map[string]any{"sha256": sha256.Sum256(content), "record": content})
+		require.NoError(t, err)
 		if opened, err := node.Open(node.Options{
 			Name: hub.name, Role: node.RoleHub, Store: hub.buildStoreOptions(hub.image), LoadFleetRecord: func() ([]byte, error) { return invalidRecord, nil },
 		}); err == nil {
 			t.Fatalf("the hub has stored a record with an invalid id; Close: %v", opened.Close())
+		} else if strings.Contains(err.Error(), "checksum") {
+			t.Fatalf("the start has failed before it stored a statement: %v", err)
 		}
 
 		f.startServers()
@@ -193,5 +204,25 @@ func TestOnlyHubRepeatsAnInterruptedRestoreOfItsFleetRecord(t *testing.T) {
 			s.requireReply(t, f.fleetToken, "GET /orders", http.StatusOK, "")
 			s.requireReply(t, stolenToken, "GET /orders", http.StatusUnauthorized, "revoked")
 		}
+	})
+}
+
+// Bug 1980. The damaged record is still valid JSON.
+func TestOnlyHubRejectsADamagedFleetRecord(t *testing.T) {
+	runAuthScenario(t, 1, func(t *testing.T, f *authFleet, _ *authServer) {
+		hub := f.hubs[0]
+		require.NoError(t, hub.process.authenticator.PutGroup(auth.Group{Name: "crew", Grants: auth.Grants{databaseName: {Read: []string{"crew-2", "<é\u2028\">"}}}}))
+		time.Sleep(quietTime)
+		hub.replaceDisk(nil)
+		damagedRecord := bytes.Replace(*hub.fleetRecord.Load(), []byte("crew-2"), []byte("crew-3"), 1)
+		if opened, err := node.Open(node.Options{
+			Name: hub.name, Role: node.RoleHub, Store: hub.buildStoreOptions(hub.image), LoadFleetRecord: func() ([]byte, error) { return damagedRecord, nil },
+		}); err == nil {
+			t.Fatalf("the hub has stored a damaged record; Close: %v", opened.Close())
+		}
+
+		f.startServers()
+		time.Sleep(quietTime)
+		hub.requireReply(t, f.fleetToken, "GET /orders", http.StatusOK, "")
 	})
 }
