@@ -14,3 +14,6 @@ With that change alone, the same interleaving gets 73 matches and passes.
 **Cost.** 8 bytes for each leaf in such a request, and up to as many in the reply.
 
 **Tests.** `TestTabletProbesItsUnacknowledgedLeafWithoutAHaveSet` and `TestTabletProbesItsPulledLeafWithoutAHaveSet`.
+
+A tester model ran two tablets against 80 leaves that changed continuously, on separate processes, with `revs_limit` 5 and with slow links. Five runs lost no leaf, and showed no false conflict.
+The build before the fix passes too, so they do not reach the trigger.

@@ -11,3 +11,6 @@ It merges after one move, with a current tablet as the mover, before the fix of 
 The 11 histories of bug 1441 still leak nothing on separate processes.
 
 **Test.** `TestHubAcceptsALostMigratedMoveFromAHolder`.
+
+A tester model moved the order to another crew at a restored hub, and at a partitioned one, on separate processes. An administrator's move on the hub always held.
+After the restore, a tablet's move yields to a lost one with a higher number only if the sender of that holds the order, as before the fix of bug 1441.

@@ -13,3 +13,6 @@ Without an edit, a reader that had pulled 500 orders before the depot's restart 
 **Cost.** A tablet's session keeps up to 4,096 entries. Past that limit, or in an unsettled acknowledgement, the rest is still only counted.
 
 **Test.** `TestConnectedReaderAtALaggingDepotKeepsItsOwnEditListed`.
+
+A tester model reviewed `CompleteDeferred`, and ran a reader with 255, 1,000 and 4,094 downloads and up to four edits through a restart and a reconnection of its depot. Every list and count was right.
+With 6,000 downloads the counts were right, and the two edits whose ids sort past the limit were not listed.
