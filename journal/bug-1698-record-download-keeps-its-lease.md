@@ -1,6 +1,6 @@
 # Bug 1698: the abandoned download of a pending record keeps its attachment
 
-**Found by** seed 951000237 of the simulation with `-small-disks`, at dca7ef01. **Open.** The seed passes at dc4ce88c; whether only its schedule differs was not checked.
+**Found by** seed 951000237 of the simulation with `-small-disks`, at dca7ef01. **Open.** The seed passes at dc4ce88c, but the test fails there with the same message, so that cause is no regression.
 
 **How it shows.** A depot forwards orders with photos to two hubs. An hour after their photos were removed, one hub still has four of the files. Nothing is lost.
 
