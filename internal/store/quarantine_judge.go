@@ -161,7 +161,7 @@ type replayOptions struct {
 	forbidsMoves bool
 	// refused is the effect of the pushes that forbidsMoves has refused. A push without the required effect is refused.
 	refused, required pushEffect
-	// hasRequestedCreation tells that routing.Admit has created the document in channels that the push requests.
+	// hasRequestedCreation tells that a dry run has created the document in channels that the push requests.
 	// forbidsSubstitution refuses a creation in any other.
 	hasRequestedCreation, forbidsSubstitution bool
 	// isDryRun leaves the document unchanged by an admitted push.
@@ -174,7 +174,7 @@ type replayOptions struct {
 	isRelease, acceptsMove bool
 }
 
-// admitPush is routing.Admit under the options.
+// admitPush is routing.Admit under the options. It must not modify the zero options, since concurrent merges share a session's Handle.
 func (o *replayOptions) admitPush(server routing.Server, sender Access, stored routing.State, push routing.Push) routing.Admission {
 	if o.forbidsChanges || o.hasStaleRights != nil && o.hasStaleRights() {
 		return routing.Admission{Reason: routing.ReasonEditForbidden}
@@ -189,7 +189,7 @@ func (o *replayOptions) admitPush(server routing.Server, sender Access, stored r
 	admission := routing.Admit(server, sender.buildRoutingAccess(), stored, push)
 	if admission.SubstitutesChannel && o.forbidsSubstitution {
 		return routing.Admission{Reason: routing.ReasonCreationForbidden}
-	} else if admission.Reason == routing.ReasonNone && !stored.IsAssigned() && !admission.SubstitutesChannel {
+	} else if o.isDryRun && admission.Reason == routing.ReasonNone && !stored.IsAssigned() && !admission.SubstitutesChannel {
 		o.hasRequestedCreation = true
 	}
 	if admission.Reason != routing.ReasonNone || !o.forbidsMoves && o.required == 0 {
