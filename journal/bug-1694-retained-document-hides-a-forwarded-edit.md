@@ -20,3 +20,5 @@ The upstream still checks each edit that it confirms. A retry uses the plain hav
 A tester model met this on separate processes as [bug 1663](bug-1663-tablet-keeps-an-order-of-its-former-crew.md), and confirmed the fix there.
 
 **Retest.** A tester model showed the bug and its fix on real processes, also with tablets of 0.4.0 and 0.5.0, and two restores. Random runs in which depots lost and regained channels lost no edit. It found [bug 1841](bug-1841-chained-depot-retains-after-a-restore.md).
+
+**Leads.** `hasMergedLeaves` checks only the depot's own leaves, so an inflated counter of a forwarded edit might be echoed. Some runs with chained depots had 6 to 40 KB of idle traffic in 4 s, against up to 11 KB at dc4ce88c.
