@@ -116,9 +116,9 @@ func releaseMemoryWhenIdle(ctx context.Context, n *node.Node) {
 			interval = idleInterval
 			if incoming := n.Statistics(); incoming.Sessions+incoming.ActiveSessions > 0 {
 				interval = upstreamIdleInterval
-				if !policy.isTablet {
-					policy.headroomBytes = upstreamHeapHeadroomBytes
-				}
+			}
+			if !policy.isTablet {
+				policy.headroomBytes = upstreamHeapHeadroomBytes
 			}
 		default:
 			if policy.isTablet || n.Store().Statistics().EngineBytes <= maxSmallStoreBytes {
