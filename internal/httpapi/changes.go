@@ -26,6 +26,7 @@ type changesFeed struct {
 	complete      bool   // position was the end of the feed
 	rowCount      int
 	readerHash    uint64 // caches computeReaderHash, or is 0
+	recordsLeaves bool   // caches isCouchDBReplicator
 	// translations were listed before the latest page was read.
 	translations []feedposition.Translation
 	// heartbeatTime is when the client last heard that the feed is alive.
@@ -41,7 +42,7 @@ func (h *changesHandler) getChanges() error {
 		return err
 	}
 	h.server.node.RecordFeedRequest(h.handle.Database(), h.principal)
-	feed := &changesFeed{changesHandler: h, options: options, codec: h.newSequenceCodec(), heartbeatTime: time.Now()}
+	feed := &changesFeed{changesHandler: h, options: options, codec: h.newSequenceCodec(), heartbeatTime: time.Now(), recordsLeaves: h.isCouchDBReplicator()}
 	// A feed that follows changes lists a missing document when it arrives. Any other claims to be complete.
 	if err := h.handle.CheckListing(); err != nil && !feed.isLive() && (h.scope == nil || !h.scope.IsLiveFeed) {
 		return err

@@ -47,7 +47,7 @@ func hashListedLeaf(readerHash uint64, id string, revision revtree.RevisionID) u
 }
 
 func (f *changesFeed) recordListedLeaves(id string, revisions []revtree.RevisionID) {
-	if !f.isCouchDBReplicator() {
+	if !f.recordsLeaves {
 		return
 	}
 	if f.readerHash == 0 {

@@ -29,7 +29,7 @@ func (h *shardedHandler) getChanges() error {
 	if err != nil {
 		return err
 	}
-	f := &shardedFeed{changesFeed: &changesFeed{changesHandler: changes, options: options, heartbeatTime: time.Now()}}
+	f := &shardedFeed{changesFeed: &changesFeed{changesHandler: changes, options: options, heartbeatTime: time.Now(), recordsLeaves: changes.isCouchDBReplicator()}}
 	h.router.Scope.IsLiveFeed = f.isLive()
 	request := h.buildRequest(http.MethodPost, "", body)
 	request.Header = http.Header{"Content-Type": jsonContentType, "User-Agent": {h.request.UserAgent()}} // for recordListedLeaves
