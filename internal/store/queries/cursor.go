@@ -315,6 +315,7 @@ func (c *Cursor) readCandidates(ctx context.Context, r Reader, rows []Row, count
 		}
 		return nil
 	})
+	rows = slices.Grow(rows, min(readCount, c.query.Limit))
 	for number := 0; number < readCount && c.query.Limit > 0; number++ {
 		c.query.After, c.candidates = c.candidates[0].position, c.candidates[1:]
 		if batch[number] == nil {
