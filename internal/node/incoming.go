@@ -282,7 +282,9 @@ func (s *incomingSession) handleProgress(progress replicate.Progress) {
 	}
 	s.witness.recordProgress(&progress.Pull)
 	s.recordHubUpload(&progress.Pull)
-	if !s.hasUploaded && progress.Pull.Settled && progress.Pull.DeferredCount == 0 && s.peer.Sends && s.peer.ReplicaID != 0 {
+	// A tablet accepts edits of a document until its removal arrives. A depot's download need never settle, and must not prolong its assign grant.
+	hasRemovals := progress.Push.Settled || s.handle.Access().Tier == store.TierDepot
+	if !s.hasUploaded && progress.Pull.Settled && progress.Pull.DeferredCount == 0 && hasRemovals && s.peer.Sends && s.peer.ReplicaID != 0 {
 		s.hasUploaded = true
 		s.node.endFormerAccess(s.handle)
 	}
