@@ -322,6 +322,9 @@ func (a *admitter) issueMoves(requests []Assignment) (reason Reason) {
 		case move.Number > MaxNumber:
 			return ReasonLimitExceeded
 		default:
+			if move.IsMigrated && !a.server.IsHub {
+				move.Source = a.selectMigratedSource(request, current)
+			}
 			a.issueAssignment(move)
 		}
 	}

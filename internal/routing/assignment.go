@@ -25,7 +25,7 @@ func compareRevisions(left, right Revision) int {
 type Assignment struct {
 	// Number is 0 for a creation, and positive for a move.
 	Number uint64
-	// Source is the channels that a move replaces. It is empty for a creation.
+	// Source is the channels that a move replaces. It is empty for a creation. For a provisional migrated move, see selectMigratedSource.
 	Source   []string
 	Channels []string
 	// Revision is the write that asked for the assignment. Every revision descends from the zero value,
@@ -53,7 +53,7 @@ type Assignment struct {
 
 func (a Assignment) isBasedOn(base Assignment) bool {
 	if a.IsMigrated {
-		return a.Number > base.Number
+		return a.Number > base.Number && a.mayReplaceChannels(base.Channels)
 	}
 	return a.Number == base.Number+1 && slices.Equal(a.Source, base.Channels) && !a.IsOverruled
 }

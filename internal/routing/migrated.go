@@ -5,6 +5,7 @@ import "slices"
 // Release 0.4.0 recorded neither a document's creation nor the source of a move. Package legacy derives migrated
 // assignments from what it did record. They differ from others in these rules:
 //   - A move follows any assignment with a lower number, and keeps its number when it is issued, within MaxMigratedStep.
+//     Once a depot has issued it, it follows only an assignment that its author holds: see selectMigratedSource.
 //   - A creation need not have the document's first channels, so it is compared by the histories.
 //   - Within a number, a migrated assignment yields to one that is not.
 //   - A state with no other assignments has the digest 0, as a record of format 4 has. The digest of the tree covers what it was derived from.
@@ -21,6 +22,29 @@ func (a Assignment) IsDerived() bool { return a.IsMigrated && a.Time == 0 || a.I
 
 // IsSalvaged reports whether a was derived from a damaged document, so that its channels are only an estimate.
 func (a Assignment) IsSalvaged() bool { return a.IsMigrated && a.Time == salvagedTime }
+
+// mayReplaceChannels reports whether the migrated move a may follow an assignment of channels.
+// A move without an Author is derived, and so judged by its sender's grants, or its author has full access.
+func (a Assignment) mayReplaceChannels(channels []string) bool {
+	return a.Author == "" || sharesChannel(a.Source, channels) || len(a.Source)+len(channels) == 0
+}
+
+// selectMigratedSource returns the Source with which a depot issues the migrated move request after current: the channels of the
+// document that its author holds. The next server checks only the depot's grants, which may include other channels.
+func (a *admitter) selectMigratedSource(request, current Assignment) []string {
+	if len(current.Channels) == 0 {
+		return nil
+	}
+	candidates := request.Source
+	if request.Author == "" {
+		candidates = uniteChannels(a.merged.History, a.push.State.History)
+	}
+	held := slices.DeleteFunc(slices.Clone(candidates), func(channel string) bool { return !a.sender.IsHolder([]string{channel}) })
+	if sharesChannel(held, current.Channels) {
+		return held
+	}
+	return uniteChannels(held, current.Channels) // The sender corrects current, or reads one of its channels and writes another.
+}
 
 // MarkSalvaged returns the derived state s with assignments that yield to any intact ones of their numbers.
 func (s State) MarkSalvaged() State {

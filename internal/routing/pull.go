@@ -22,8 +22,8 @@ func Pull(local, served State, access Access, isTreeCovered bool, isTombstone fu
 	// A lagging depot's provisional copy must not displace or join a final assignment, which no server would send again.
 	// A migrated copy with the current move need not lag: its digest stays 0 when a hub makes it final, so the depot never hears of that.
 	mayLag := !served.isMigrated() || local.IsAhead(served)
-	if local.Current().IsFinal && !served.Current().IsFinal && mayLag && !served.IsAhead(local) && served.IsAssigned() && !served.hasLaterMoveThan(local) {
-		merged.Assignments = local.Assignments
+	if local.Current().IsFinal && !served.Current().IsFinal && mayLag && !served.IsAhead(local) && served.IsAssigned() {
+		merged.Assignments = normalizeAssignments(slices.Concat(local.Assignments, served.listMovesAbove(local.Current().Number)))
 	}
 	if !merged.IsAssigned() {
 		merged.Requests = local.Requests
@@ -43,10 +43,7 @@ func Pull(local, served State, access Access, isTreeCovered bool, isTombstone fu
 	return merged, false
 }
 
-// hasLaterMoveThan reports whether s has a move that other lacks, with a number above the current one of other.
-func (s State) hasLaterMoveThan(other State) bool {
-	currentNumber := other.Current().Number
-	return slices.ContainsFunc(s.Assignments, func(move Assignment) bool {
-		return move.Number > currentNumber && !slices.ContainsFunc(other.Assignments, func(known Assignment) bool { return compareRanks(known, move) == 0 })
-	})
+// listMovesAbove returns the moves of s whose Number is greater than number.
+func (s State) listMovesAbove(number uint64) []Assignment {
+	return slices.DeleteFunc(slices.Clone(s.Assignments), func(move Assignment) bool { return move.Number <= number })
 }

@@ -39,13 +39,16 @@ func TestPullOfALaggingMigratedCopyAddsNoCreation(t *testing.T) {
 	}
 }
 
-// Both states keep a provisional move that follows no assignment.
+// The depot keeps a provisional move that follows no assignment.
 func TestPullFromALaggingDepotKeepsTheFinalCreationBesideADormantMove(t *testing.T) {
 	channels := []string{"a"}
+	creation := Assignment{Channels: channels, IsReadByAuthor: true, IsFinal: true, Time: 3}
 	move := Assignment{Number: 1, Source: []string{"c"}, Channels: channels, Time: 2}
-	final := Normalize(State{Assignments: []Assignment{{Channels: channels, IsReadByAuthor: true, IsFinal: true, Time: 3}, move}})
+	expected := Normalize(State{Assignments: []Assignment{creation, move}})
 	provisional := Normalize(State{Assignments: []Assignment{{Channels: channels, IsReadByAuthor: true, Time: 1}, move}})
-	if merged, _ := Pull(final, provisional, Access{WriteAll: true}, true, func(Revision) bool { return false }); merged.Digest() != final.Digest() {
-		t.Errorf("Pull = %+v, expected %+v", merged, final)
+	for name, local := range map[string]State{"with the move": expected, "without the move": Normalize(State{Assignments: []Assignment{creation}})} {
+		if merged, _ := Pull(local, provisional, Access{WriteAll: true}, true, func(Revision) bool { return false }); merged.Digest() != expected.Digest() {
+			t.Errorf("Pull of a client %s = %+v, expected %+v", name, merged, expected)
+		}
 	}
 }
