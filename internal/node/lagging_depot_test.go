@@ -5,13 +5,11 @@ import (
 
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/store"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
 // The depot has the hub's descendant of the author's leaf from the carrier, without the fingerprints of the pruned ids.
 func TestEditOfAnotherLeafRevivesNoAcknowledgedLeafAtACutOffDepot(t *testing.T) {
-	knownbug.ExpectFailure(t, 1472, "depot holds generations [22 2 2]")
 	runFleetTest(t, func(t *testing.T, f *fleet) {
 		hub := f.add("hub", node.RoleHub, node.Link{})
 		depot := f.add("depot", node.RoleDepot, node.Link{Upstreams: buildURLs("hub"), Manual: true})

@@ -62,7 +62,7 @@ func (r *reader) isUnacknowledged(id string, pointer *layout.Header, leaf *revtr
 	return r.database.isTablet() && r.database.hasUnacknowledgedEdit(id, pointer) && !slices.ContainsFunc(leaf.Dots, func(dot revtree.Dot) bool {
 		isOwn, err := r.containsKey(r.database.buildOwnWriterKey(dot.Writer))
 		return !isOwn && err == nil
-	})
+	}) && !r.readAcknowledgedVersion(id).CoversAny(leaf.Dots)
 }
 
 // mustUploadFirst reports whether an upstream has to merge the state of c before removal may drop it. A removal has only
@@ -77,13 +77,18 @@ func (t *transaction) mustUploadFirst(c *change, removal *Removal) bool {
 
 // provesOwnEdits reports whether this tablet has edited c, and versionVector proves each of those edits. A failed read proves none.
 func (t *transaction) provesOwnEdits(c *change, versionVector revtree.VersionVector) bool {
-	var ownEntries revtree.VersionVector
-	for _, entry := range c.state.VersionVector() {
-		if isOwn, err := t.reader.containsKey(t.database.buildOwnWriterKey(entry.Writer)); err != nil {
-			return false
+	ownEntries, err := t.reader.selectOwnEntries(c.state.VersionVector())
+	return err == nil && len(ownEntries) > 0 && versionVector.Proves(c.id, ownEntries)
+}
+
+// selectOwnEntries returns the entries of versionVector whose writers are this tablet's.
+func (r *reader) selectOwnEntries(versionVector revtree.VersionVector) (ownEntries revtree.VersionVector, _ error) {
+	for _, entry := range versionVector {
+		if isOwn, err := r.containsKey(r.database.buildOwnWriterKey(entry.Writer)); err != nil {
+			return nil, err
 		} else if isOwn {
 			ownEntries = append(ownEntries, entry)
 		}
 	}
-	return len(ownEntries) > 0 && versionVector.Proves(c.id, ownEntries)
+	return ownEntries, nil
 }

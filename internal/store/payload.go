@@ -66,6 +66,7 @@ func (r *reader) loadBody(id string, leaf *revtree.Leaf) ([]byte, error) {
 // c.next is complete except for its sequence.
 func (t *transaction) appendPayload(dst []byte, c *change) ([]byte, error) {
 	t.recordOwnWriter(c)
+	t.writeAcknowledgedVersion(c)
 	if err := t.writeFingerprints(c); err != nil {
 		return nil, fmt.Errorf("read the fingerprints of document %q: %w", c.id, err)
 	}
@@ -83,6 +84,7 @@ func (t *transaction) deletePayload(c *change) {
 		t.batch.DeleteRange(bounds.Lower, bounds.Upper)
 	}
 	t.deleteFingerprints(c.id)
+	t.deleteAcknowledgedVersion(c.id)
 }
 
 // finishPayload ends the use of c.state under the document's lock. If isStored is false,

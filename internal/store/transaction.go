@@ -59,6 +59,8 @@ type change struct {
 	inheritedStamps []byte
 	// previousWinner is the winner of state when it was loaded.
 	previousWinner revtree.Leaf
+	// acknowledgedVersion is the version vector of state when it was loaded, if that has a tablet's own edits and all are acknowledged.
+	acknowledgedVersion revtree.VersionVector
 	// evictedVersion is the version vector of an eviction marker.
 	evictedVersion revtree.VersionVector
 	// hubEpochID is Database.GetHubEpochID as of the confirmation of evictedVersion.
@@ -230,6 +232,7 @@ func (t *transaction) load(c *change) error {
 		c.state = new(revtree.State)
 	}
 	c.setLoadedState(c.state)
+	t.captureAcknowledgedVersion(c)
 	if t.keepsHistory {
 		c.history = newPendingHistory(c.state)
 	}

@@ -14,6 +14,7 @@ const (
 // Kinds of database keys. Each has a row in databaseKinds.
 const (
 	KindBlob            = 'A' // section, suffix -> see the sections of the blob index
+	KindAcknowledged    = 'E' // id -> checksum, the entries of a tablet's own writers that a server had acknowledged before its latest edits
 	KindFingerprints    = 'F' // id, block, page path -> checksum, sequence of the last addition, fingerprints
 	KindAncestryGaps    = 'G' // id -> checksum, the ancestors that neither paths nor fingerprints list, retention marks
 	KindHistory         = 'H' // id, generation, key of the change -> checksum, whether it is forwarded, history record
@@ -49,6 +50,7 @@ type KindProperties struct {
 
 // databaseKinds has a row for every kind, so two kinds with the same byte do not compile.
 var databaseKinds = [256]KindProperties{
+	KindAcknowledged:    {IsDerived: true},
 	KindAncestryGaps:    {IsDerived: true},
 	KindAttached:        {IsDerived: true, IsCounted: true},
 	KindCurrentChannels: {},
