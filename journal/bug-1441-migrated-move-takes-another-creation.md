@@ -15,7 +15,17 @@ Nothing leaks with a tablet of 0.6.0, without the depot's creation, or if the de
 
 **Cause.** The depot keeps such a move as migrated, so it follows any assignment. The hub judges it by the depot's grants, which hold `secret`.
 
-**Open; no code was tried, for lack of time.** The fix of bug 1267 stays: it ends a leak that needs two creations of an id, and adds one that needs three.
-A depot could forward a migrated move of its provisional creation as a pending record, so that the hub judges it by the tablet's grants.
+The same cause needs no second creation: two moves at a lagging depot undid another node's move to `secret`.
 
-**Test.** `TestMigratedMoveOfADepotsCreationDoesNotMoveTheHubsCreation` is expected to fail.
+**Fix.** A depot issues a migrated move with the channels of the document that its author holds as the source, and that move follows only an assignment with one of them.
+An upstream depot can narrow the source, and cannot widen it. The fix of bug 1267 stays: the channel that the tablet has left is in its history.
+
+**Rejected by reasoning.** A depot could forward such a move as a pending record, but could then not serve it while it is cut off. A source that must equal the depot's current channels would undo bug 1267,
+and lose a second move whose first has reached only the hub.
+
+**Cost.** An old tablet's move through a depot loses to a concurrent assignment of channels that it has not seen, as a new tablet's does.
+A move that a depot has accepted before its own upgrade has no known author, and is still judged by that depot's grants.
+
+**Result.** On separate processes with a tablet of 0.5.0, 4 of 11 histories leaked before, and none after.
+
+**Tests.** `TestMigratedMoveOfADepotsCreationDoesNotMoveTheHubsCreation`, `TestMigratedMoveToADepotsCreationFollowsOnlyAChannelOfItsAuthor` and `TestMigratedMoveThroughALaggingDepotDoesNotUndoAMoveToAnotherCrew`.

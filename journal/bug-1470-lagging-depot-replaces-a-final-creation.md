@@ -10,4 +10,7 @@
 
 **Test.** `TestPullFromALaggingDepotKeepsTheFinalCreationBesideADormantMove`. Other changes had already altered the seed's interleaving. On the commit where it was found, it fails without this fix and passes with it.
 
-A tester model ran two such depots with random moves and partitions. All 253 trees converged, but that check cannot see whether a creation is final. Not tried: a dormant move that only the lagging copy has, which still takes the old path.
+A tester model ran two such depots with random moves and partitions. All 253 trees converged, but that check cannot see whether a creation is final.
+
+**Second fix.** A dormant move that only the lagging copy had still replaced the final creation, as a case added to the test showed. The client now keeps its assignments, and adds the copy's later moves.
+Only that test shows it, because no endpoint tells whether a creation is final.

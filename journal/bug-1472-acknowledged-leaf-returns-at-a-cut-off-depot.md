@@ -7,6 +7,14 @@ The first tablet then edits *another* leaf of the document, and pushes to that d
 
 **Cause.** `isUnacknowledged` knows only the document's sequence. While any change of a document is unacknowledged, so is each leaf that has only the tablet's own dots.
 
-**Open.** A fix needs the acknowledged counter of each own writer for each document, which no tablet stores. A wrong one would let a defective counter erase an edit ([ids outrank counters](ids-outrank-counters.md)). None was tried.
+**Fix.** At the first edit after an acknowledgement, a tablet stores the counters that its own writers had, if the document has several leaves. A leaf that they cover is acknowledged.
+The value is written only when `isUnacknowledged` would have been false for every leaf, so it unprotects no leaf that was always protected. Its loss only restores the earlier behaviour.
 
-**Test.** `TestEditOfAnotherLeafRevivesNoAcknowledgedLeafAtACutOffDepot`, an expected failure.
+**Rejected by reasoning.** A leaf's stamp and the record's fork need no new key, but compare an old sequence with the acknowledged one. The feed has only a document's latest entry,
+so an acknowledgement can pass the sequence of an edit that was never offered. A wrong answer would let a defective counter erase that edit ([ids outrank counters](ids-outrank-counters.md)).
+
+**Cost.** One small key on a tablet for each document with several leaves that it has edited twice, until it drops that document. A tablet that has missed the acknowledgement keeps the leaf, as before.
+
+**Result.** On separate processes, with the default `revs_limit`, the depot had leaves of generations 1022, 2 and 2 before, and 1022 and 2 after, also across a restart of the tablet.
+
+**Tests.** `TestEditOfAnotherLeafRevivesNoAcknowledgedLeafAtACutOffDepot` and `TestOnlyAnAcknowledgementOfTheDocumentCoversItsLeaves`.

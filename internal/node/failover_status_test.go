@@ -3,11 +3,14 @@ package node_test
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/node/uploads"
+	"github.com/portmere/coppice/internal/protocol"
+	"github.com/portmere/coppice/internal/replicate"
 	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
@@ -73,22 +76,78 @@ func (f *fleet) failOverReader(isHubRestored bool, writeChannels ...string) (rea
 }
 
 func TestReaderAtALaggingDepotHasNoRefusedDocument(t *testing.T) {
-	knownbug.ExpectFailure(t, 310, "reader reports {State:refused")
-	runFleetTest(t, func(_ *testing.T, f *fleet) {
-		f.failOverReader(false).requireUploadState("order", uploads.StateUploaded)
-	})
-}
-
-// The reader cannot tell this history from that of TestReaderWithTheOnlyCopyReportsItsRefusal. See docs/limits.md.
-func TestReaderAtALaggingDepotReportsARefusalUntilThatHasCaughtUp(t *testing.T) {
 	runFleetTest(t, func(_ *testing.T, f *fleet) {
 		reader, hub := f.failOverReader(false), f.members["hub"]
-		reader.requireBacklog(1, 1)
+		reader.requireUploadState("order", uploads.StateUploaded)
+		reader.sync()
 		hub.restartFrom(hub.disk)
 		f.setUnreachable("")
 		f.members["depot"].reconnect()
 		reader.sync()
 		reader.requireUploadState("order", uploads.StateUploaded)
+	})
+}
+
+// addLaggingReader returns a tablet without a write grant that has pulled orderCount orders from the hub, which the depot lacks.
+// The hub is stopped, and restoreHub restarts it without them.
+func (f *fleet) addLaggingReader(orderCount int, isManual bool) (reader *member, restoreHub func()) {
+	hub := f.add("hub", node.RoleHub, node.Link{})
+	f.addDisconnectedDepot()
+	snapshot, depot := hub.copyDisk(), f.members["depot"]
+	depot.stop()
+	for index := range orderCount {
+		hub.edit(fmt.Sprintf("order-%04d", index), "crew")
+	}
+	f.setGrant("reader", crewChannels, []string{})
+	reader = f.add("reader", node.RoleTablet, node.Link{Upstreams: buildURLs("depot", "hub"), Channels: crewChannels, Token: "reader", Manual: isManual})
+	reader.sync()
+	hub.stop()
+	depot.restartFrom(depot.disk)
+	waitUntilQuiescent()
+	return reader, func() {
+		hub.restartFrom(snapshot)
+		depot.reconnect()
+	}
+}
+
+// The depot's acknowledgements list only some of the orders.
+func TestReaderAtALaggingDepotReportsOnlyItsOwnEdits(t *testing.T) {
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		reader, _ := f.addLaggingReader(2*protocol.MaxReportedDeferred, true)
+		for range 2 {
+			reader.sync()
+			reader.requireBacklog(0, 0)
+		}
+		reader.edit("order-0000", "crew")
+		reader.edit("own", "crew")
+		_, err := reader.Sync(t.Context(), databaseName, nil)
+		require.ErrorIs(t, err, replicate.ErrIncomplete)
+		reader.requireBacklog(2, 2)
+	})
+}
+
+func TestConnectedReaderReportsTheOnlyCopyOnceItsDepotReachesTheHub(t *testing.T) {
+	runFleetTest(t, func(_ *testing.T, f *fleet) {
+		reader, restoreHub := f.addLaggingReader(1, false)
+		time.Sleep(5 * time.Minute)
+		reader.requireBacklog(0, 0)
+		restoreHub()
+		time.Sleep(5 * time.Minute)
+		reader.requireBacklog(1, 1)
+	})
+}
+
+func TestReaderAtADepotBehindACutOffDepotHasNoRefusedDocument(t *testing.T) {
+	knownbug.ExpectFailure(t, 310, "reader reports {State:refused")
+	runFleetTest(t, func(t *testing.T, f *fleet) {
+		reader, _ := f.addLaggingReader(1, true)
+		f.add("van", node.RoleDepot, node.Link{Upstreams: buildURLs("depot"), Channels: crewChannels})
+		waitUntilQuiescent()
+		link := reader.Links()[0]
+		link.Upstreams = buildURLs("van", "hub")
+		require.NoError(t, reader.SetLink(link))
+		_, _ = reader.Sync(t.Context(), databaseName, nil)
+		reader.requireUploadState("order-0000", uploads.StateUploaded)
 	})
 }
 

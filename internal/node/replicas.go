@@ -235,8 +235,12 @@ func (n *Node) readReplicas(database *store.Database, read func(*link) protocol.
 	return protocol.Replicas{}
 }
 
-// addReplicas lets an incoming session confirm removals.
+// addReplicas lets an incoming session confirm removals, and tell whether the database may lag.
 func (n *Node) addReplicas(options *replicate.Options) {
 	database := options.Handle.Database()
 	options.GetReplicas = func() protocol.Replicas { return n.getReplicas(database) }
+	options.IsDisconnected = func() bool {
+		l := n.getLink(database.Name())
+		return l != nil && l.database == database && !l.isShardLink() && len(l.listConnectedServerURLs()) == 0
+	}
 }

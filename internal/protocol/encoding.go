@@ -254,7 +254,8 @@ func (m *Acknowledgement) transcode(c *codec) {
 	c.transcodeVarint(&m.ChangedCount)
 	hasCounts, hasReport, hasDelivery := m.Counts != nil, m.Report != nil, m.Delivery != nil
 	hasPendingCount, hasMergedSequence := m.PendingCount != nil, m.MergedSequence != 0
-	c.transcodeFlags(&m.Settled, &hasCounts, &m.FeedComplete, &hasReport, &hasDelivery, &m.HasSupersededLeaf, &m.HasRanges, &hasPendingCount, &hasMergedSequence, &m.NeedsWholeIDs)
+	c.transcodeFlags(&m.Settled, &hasCounts, &m.FeedComplete, &hasReport, &hasDelivery, &m.HasSupersededLeaf, &m.HasRanges, &hasPendingCount, &hasMergedSequence, &m.NeedsWholeIDs,
+		&m.MayLackDownloads)
 	transcodeList(c, &m.Deferred, MaxDeferred, transcodeDeferred)
 	c.transcodeVarint(&m.DeferredCount)
 	transcodeOptional(c, &m.Counts, hasCounts, transcodeCounts)

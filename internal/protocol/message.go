@@ -185,6 +185,9 @@ type Acknowledgement struct {
 	HasRanges bool
 	// NeedsWholeIDs, between servers, is as in Hello.
 	NeedsWholeIDs bool
+	// MayLackDownloads, from a depot to a tablet without a write grant, tells that it is disconnected, and has no evidence that an upstream has lost
+	// what the tablet has pulled. Its refusal of such a state then shows only that it lags. It requires CapabilityVersion6.
+	MayLackDownloads bool
 	// PendingCount is the part of DeferredCount that only waits, if Deferred is truncated and Settled is set.
 	PendingCount *uint64
 	// MergedSequence, unless 0, is that of the last automatic merge of an uploaded conflict. The server sends its feed up to there.

@@ -135,6 +135,9 @@ func (s *session) acceptHello(ctx context.Context, message protocol.Message, pro
 		s.options.Handle = s.options.Handle.WithoutRouting()
 	}
 	s.peer = peer
+	if s.isDepotLink() {
+		s.engine.hints.recordUpstreamEpochs(s.database, peer)
+	}
 	s.noteWholeIDs(peer.NeedsWholeIDs)
 	s.connection.sendsReasonCodes.Store(s.hasCapability(protocol.CapabilityVersion6))
 	if handle := s.options.Handle; !s.isClient && s.sendsPendingRecords() && handle.Access().IsFull() && handle.Access().Tier == store.TierHub && s.database.Subscription() == nil {
@@ -188,7 +191,7 @@ func (s *session) answerHello(ctx context.Context, proposal *protocol.Proposal) 
 		return err
 	}
 	local.HasSeenOtherDisk = s.options.HasSeenOtherDisk != nil && s.options.HasSeenOtherDisk()
-	local.Hint = s.translateProposal(proposal)
+	local.Hint, s.readerSession = s.translateProposal(proposal), s.newReaderSession(proposal)
 	if err := s.adviseManifest(proposal); err != nil {
 		return err
 	}

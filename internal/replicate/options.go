@@ -52,6 +52,8 @@ type Options struct {
 	OnSequenceProof func(server *protocol.Hello, proof *protocol.SequenceProof)
 	// GetReplicas tells which states the hubs hold, which permits the peer to drop them.
 	GetReplicas func() protocol.Replicas
+	// IsDisconnected, if not nil, reports whether a depot is connected to none of its upstreams.
+	IsDisconnected func() bool
 	// AreAttachmentsPaused, if it is not nil and returns true, defers every document that needs content to move.
 	AreAttachmentsPaused func() bool
 	StatusCallbacks

@@ -183,6 +183,9 @@ func (s *session) passToSender(ctx context.Context, message protocol.Message) er
 		if m.Through > s.offeredThrough.Load() {
 			return newUnexpectedError(m)
 		}
+		if err := s.omitRefusedDownloads(ctx, m); err != nil {
+			return err
+		}
 		s.noteWholeIDs(m.NeedsWholeIDs)
 		s.acknowledgementTimer.Load().recordAcknowledgement(m)
 		s.awaitMerges(m.MergedSequence)

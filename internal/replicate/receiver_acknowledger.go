@@ -56,7 +56,8 @@ func (a *acknowledger) listChangedRefusals(isSettled bool) []protocol.Deferral {
 func (a *acknowledger) acknowledge(settled bool, delivery *protocol.Delivery) error {
 	// An acknowledgement without a merged page of this session would report no position.
 	hasDelivered := delivery != nil && delivery.Through > a.deliveredThrough && a.checkpoint.position.PageCount > 0
-	newlySettled := settled && (a.checkpoint.isReportStale || !a.sent.Settled)
+	mayLackDownloads := a.mayLackDownloads()
+	newlySettled := settled && (a.checkpoint.isReportStale || !a.sent.Settled || mayLackDownloads != a.sent.MayLackDownloads)
 	hasStaleCount := uint64(a.checkpoint.countDeferred()) < a.sent.DeferredCount && time.Since(a.sendTime) >= countRefreshInterval
 	if a.checkpoint.position.PageCount == a.sent.PageCount && !newlySettled && !hasStaleCount && !hasDelivered {
 		return nil
@@ -84,6 +85,7 @@ func (a *acknowledger) acknowledge(settled bool, delivery *protocol.Delivery) er
 	}
 	message.HasRanges = a.sendsRanges() && a.checkpoint.unlistedCount == 0
 	message.NeedsWholeIDs = a.isBetweenServers() && a.database.NeedsWholeIDs()
+	message.MayLackDownloads = mayLackDownloads
 	a.addReplicaReport(&message)
 	message.Delivery = delivery
 	if hasDelivered {

@@ -65,6 +65,8 @@ type hintRegistry struct {
 	byDatabase map[string]*sourceList
 	// samplesByDatabase is nil on a hub.
 	samplesByDatabase map[string][]*upstreamSamples
+	// upstreamEpochs has a depot's latest epoch log of each upstream, by the names of the database and the upstream.
+	upstreamEpochs map[string]map[string][]protocol.Epoch
 }
 
 // recordPosition takes the position in the feed of a source, and the hints of that source that it covers.

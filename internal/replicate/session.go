@@ -57,6 +57,10 @@ type session struct {
 	// A client sets edits and proposal before it dials. proposal may be nil.
 	edits    offlineEdits
 	proposal *proposal
+	// readerSession is set before established is closed, and nil unless this node is a depot whose tablet has no write grant.
+	readerSession *readerSession
+	// downloadIndex belongs to the reader goroutine.
+	downloadIndex downloadIndex
 	// filterKey is that of computeFilterKey on a client. documentFilter is nil, or restricts the feed of an ad hoc session.
 	filterKey      uint64
 	documentFilter *DocumentFilter
