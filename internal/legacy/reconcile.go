@@ -39,10 +39,34 @@ func ReconcilePush(client, server Side, sender routing.Access, isHub, hasEveryEd
 	current := server.Routing.Current()
 	mayMove := sender.IsHolder(current.Channels) || hasEveryEdit && current.Author != "" && current.Author == sender.Name
 	state := reconcileClient(client, server, sender, mayMove)
+	if move, isFound := findMoveBelowRestatement(client, server); isFound && mayMove {
+		state.Assignments = append(slices.Clip(state.Assignments), move)
+		state = routing.Normalize(state)
+	}
 	if !sender.IsHolder(server.Routing.History) { // A removal reaches the sender only in a channel of the history.
 		state.History = revtree.UnionChannels(state.History, selectHeldChannels(client.Routing.Channels(), sender))
 	}
 	return limitMove(state, current.Number, sender)
+}
+
+// findMoveBelowRestatement returns the move of the highest entries of client that server lacks, below a restatement that both have.
+func findMoveBelowRestatement(client, server Side) (move routing.Assignment, isFound bool) {
+	r := client.Tree.readRegister()
+	if !client.Routing.Current().IsDerived() || r.number%tabletIncrement == 0 || !hasEqualRegisters(client.Tree, server.Tree) ||
+		client.Tree.VersionVector.GetReservedNumber(entryMarked) != r.number {
+		return move, false
+	}
+	for _, channel := range client.Tree.History {
+		entry := client.Tree.VersionVector.GetReservedNumber(channel)
+		switch number := entry / tabletIncrement; {
+		case entry%tabletIncrement != 0 || entry <= max(r.rank, server.Tree.VersionVector.GetReservedNumber(channel), client.Tree.VersionVector.GetReservedNumber(entryJudgedPrefix+channel)):
+		case number > move.Number:
+			move = routing.Assignment{Number: number, Channels: []string{channel}, IsMigrated: true}
+		case number == move.Number:
+			move.Channels = append(move.Channels, channel)
+		}
+	}
+	return move, move.Number > 0
 }
 
 func selectHeldChannels(channels []string, access routing.Access) []string {

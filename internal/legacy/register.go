@@ -21,6 +21,10 @@ const (
 	entryRankPrefix   = "\xferank/"
 	// entryIssuedPrefix precedes a channel; see Tree.getIssuedRank. Earlier releases only carry it.
 	entryIssuedPrefix = "\xfeissued/"
+	// entryJudgedPrefix precedes a channel, and has the entry of a move to it that a server has overruled.
+	entryJudgedPrefix = "\xfejudged/"
+	// entryMarked is the number of the latest restatement whose server has written those marks.
+	entryMarked = "\xfemarked"
 
 	// unassignedNumber is the entry of a channel that a leaf has named without being assigned it.
 	unassignedNumber = 1

@@ -36,6 +36,14 @@ func UpdateRegister(state *revtree.State, current routing.Assignment, hasDeleteC
 			state.RaiseReservedNumber(entryForced, number)
 		}
 	}
+	if r := DescribeState(state).readRegister(); r.number%tabletIncrement != 0 {
+		state.RaiseReservedNumber(entryMarked, r.number)
+		for _, channel := range state.ChannelHistory() {
+			if entry := state.VersionVector().GetReservedNumber(channel); entry%tabletIncrement == 0 && entry > r.rank {
+				state.RaiseReservedNumber(entryJudgedPrefix+channel, entry)
+			}
+		}
+	}
 	for _, name := range listEntryNames(current.Channels) {
 		if !current.IsDerived() && rank > 0 && DescribeState(state).getIssuedRank(name) < rank {
 			state.RaiseReservedNumber(entryIssuedPrefix+name, rank)

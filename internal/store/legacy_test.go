@@ -6,7 +6,6 @@ import (
 	"github.com/portmere/coppice/internal/legacy"
 	"github.com/portmere/coppice/internal/revtree"
 	"github.com/portmere/coppice/internal/routing"
-	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -254,10 +253,32 @@ func TestMigratedMoveHoldsAfterThePullOfARestatement(t *testing.T) {
 }
 
 func TestMoveOfAnOldTabletHoldsAfterThePullOfARestatement(t *testing.T) {
-	knownbug.ExpectFailure(t, 1265, "stored number = 0, expected 1")
 	hub, tablet := pullRestatement(t, "other")
 	require.NoError(t, pushAlteredState(t, tablet, hub.db.WithAccess(moverAccess), buildLegacyAlteration(nil)))
 	hub.requireAssignment(1, "other")
+}
+
+func TestMoveOfAnOldTabletToACurrentChannelHoldsAfterThePullOfARestatement(t *testing.T) {
+	hub, tablet := pullRestatement(t, "site")
+	require.NoError(t, pushAlteredState(t, tablet, hub.db.WithAccess(moverAccess), buildLegacyAlteration(nil)))
+	hub.requireAssignment(1, "site")
+}
+
+// A server of 0.5.0 has overruled a former crew's move to "other", and has written no mark. The hub then writes the same restatement.
+func TestOldTabletDoesNotReviveAMoveThatAnOldServerHasOverruled(t *testing.T) {
+	hub, carrier, mover := newHub(t), newFixture(t), newFixture(t)
+	hub.put("a", "1", "site")
+	copyDocument(t, hub.Handle, carrier.Handle, "a", true)
+	copyDocument(t, hub.Handle, mover.Handle, "a", true)
+	hub.put("a", "reassigned", "crew")
+	carrier.put("a", "overruled", "other")
+	mover.put("a", "moved", "office")
+	const entry = 2*routing.HubStep + 2
+	access := Access{Name: "office", Read: []string{"site"}, Write: []string{"site", "office"}}
+	require.NoError(t, pushAlteredState(t, mover, hub.db.WithAccess(access), buildLegacyAlteration(map[string]uint64{"office": entry})))
+	copyDocument(t, hub.Handle, carrier.Handle, "a", true)
+	require.NoError(t, pushAlteredState(t, carrier, hub.db.WithAccess(moverAccess), buildLegacyAlteration(map[string]uint64{"other": entry, "crew": entry + 1})))
+	hub.requireAssignment(routing.HubStep, "crew")
 }
 
 // Each hub overrules another former holder's move, and so writes the same restatement.
