@@ -64,6 +64,8 @@ type Admission struct {
 	// DisplacesStored tells that the pushed document is an earlier creation of the id. The caller moves the stored one
 	// into a pending record, and merges the push into an empty tree.
 	DisplacesStored bool
+	// SubstitutesChannel tells that a deleted document is created in a channel of the sender, which may write none that it requests.
+	SubstitutesChannel bool
 }
 
 // Admit judges a push of sender against stored, which is zero if the server lacks the document.
@@ -117,7 +119,7 @@ func Admit(server Server, sender Access, stored State, push Push) Admission {
 	if hasGrown && a.merged.exceedsLimits(limitFactor) {
 		return Admission{Reason: ReasonLimitExceeded}
 	}
-	return Admission{State: a.merged, DisplacesStored: isOtherCreation}
+	return Admission{State: a.merged, DisplacesStored: isOtherCreation, SubstitutesChannel: a.substitutesChannel}
 }
 
 // admitter holds the arguments of Admit, and the state that its steps build.
@@ -127,6 +129,8 @@ type admitter struct {
 	push           Push
 	requests       []Assignment
 	stored, merged State
+
+	substitutesChannel bool
 }
 
 func (a *admitter) applyRules() Reason {
@@ -182,6 +186,7 @@ func (a *admitter) issueCreation() Reason {
 	index := slices.IndexFunc(candidates, func(candidate Assignment) bool { return a.sender.mayCreate(candidate.Channels) })
 	if index < 0 && !isClaimed && a.push.State.hasOpenDeletion() && len(a.sender.Write) > 0 {
 		// The sender has deleted a document with a mistyped channel.
+		a.substitutesChannel = true
 		index, candidates = 0, []Assignment{{Channels: []string{a.sender.selectOwnChannel()}, Revision: candidates[0].Revision}}
 	} else if index < 0 && !a.server.IsHub && (a.push.State.getBase().IsFinal || isStock && candidates[0].Revision.Generation > 1) {
 		return ReasonNotServed // The hubs may have the document, so that the push is an edit.

@@ -79,7 +79,7 @@ func (d *Database) judgePush(record *PendingRecord, push *pendingPush) error {
 //
 // A forwarder that the author's credential lists passes on the author's grants. Any other passes on what both
 // may do, and edits that move nothing, which a depot may make to any document within its write grant.
-// If the grants of both would merge the push with less effect than the author's, it stays pending.
+// If the grants of both would merge the push with less effect than the author's, or take its channel for mistyped, it stays pending.
 func (d *Database) judgePushOnce(record *PendingRecord, push *pendingPush, hasStaleRights func() bool) error {
 	if len(record.Senders) == 0 {
 		return d.newReplayHandle(SenderRights{Access: FullAccess}).replayPush(record.DocumentID, push)
@@ -109,7 +109,11 @@ func (d *Database) judgePushOnce(record *PendingRecord, push *pendingPush, hasSt
 	replayEdit := func(rights SenderRights, isDryRun bool) (isMove bool, _ error) {
 		h := d.newReplayHandle(rights)
 		h.replay.forbidsMoves, h.replay.isDryRun, h.replay.hasStaleRights = true, isDryRun, hasStaleRights
+		h.replay.forbidsSubstitution = mover.replay.forbidsSubstitution
 		err := h.replayPush(record.DocumentID, push)
+		if isDryRun {
+			mover.replay.forbidsSubstitution = h.replay.hasRequestedCreation
+		}
 		refusal, isRefusal := errors.AsType[*RefusalError](err)
 		if isMove = isRefusal && refusal.Reason == routing.ReasonMoveForbidden; isMove {
 			mover.replay.required = h.replay.refused
@@ -157,6 +161,9 @@ type replayOptions struct {
 	forbidsMoves bool
 	// refused is the effect of the pushes that forbidsMoves has refused. A push without the required effect is refused.
 	refused, required pushEffect
+	// hasRequestedCreation tells that routing.Admit has created the document in channels that the push requests.
+	// forbidsSubstitution refuses a creation in any other.
+	hasRequestedCreation, forbidsSubstitution bool
 	// isDryRun leaves the document unchanged by an admitted push.
 	isDryRun bool
 	// forbidsChanges refuses every push that the document does not cover.
@@ -180,6 +187,11 @@ func (o *replayOptions) admitPush(server routing.Server, sender Access, stored r
 		return routing.Admission{State: released}
 	}
 	admission := routing.Admit(server, sender.buildRoutingAccess(), stored, push)
+	if admission.SubstitutesChannel && o.forbidsSubstitution {
+		return routing.Admission{Reason: routing.ReasonCreationForbidden}
+	} else if admission.Reason == routing.ReasonNone && !stored.IsAssigned() && !admission.SubstitutesChannel {
+		o.hasRequestedCreation = true
+	}
 	if admission.Reason != routing.ReasonNone || !o.forbidsMoves && o.required == 0 {
 		return admission
 	}
