@@ -19,5 +19,4 @@ so an acknowledgement can pass the sequence of an edit that was never offered. A
 
 **Tests.** `TestEditOfAnotherLeafRevivesNoAcknowledgedLeafAtACutOffDepot` and `TestOnlyAnAcknowledgementOfTheDocumentCoversItsLeaves`.
 
-**A seed with the same alarm.** Seed 943001696 raised it with and without this fix, at one interleaving. Every acknowledgement that passed the tablet's edit still listed the document as unmerged,
-so the tablet kept a leaf whose upload it could not know of. That is the second [limit](ids-outrank-counters.md#limits) of the design. Why its server showed no descendant was not traced.
+**A seed with the same alarm.** Seed 943001696 raised it with and without this fix. That was [bug 1696](bug-1696-tablet-probes-no-leaf.md).

@@ -64,6 +64,7 @@ func (r *reader) readStoredFingerprints(id string, state *revtree.State) (revtre
 }
 
 // BuildFingerprintRequest returns haveSet with a request for the fingerprints of id that this node lacks, or for all if haveSet is empty.
+// A tablet only asks which of its leaves are ancestors, also if haveSet is empty.
 // refusedTransfer is empty, or the transfer that the caller has kept for revtree.RestoreOmittedState.
 func (h *Handle) BuildFingerprintRequest(id string, haveSet, refusedTransfer []byte) (encoded []byte, _ error) {
 	request := revtree.FingerprintRequest{State: new(revtree.State)}
@@ -73,7 +74,7 @@ func (h *Handle) BuildFingerprintRequest(id string, haveSet, refusedTransfer []b
 	}
 	buildRequest := func(r *reader, pointer *layout.Header) error {
 		// The request must not reveal the revisions of a document that the sender may not read.
-		if len(haveSet) > 0 && pointer.IsHeld() && h.read.MeetsHistory(pointer.Channels) {
+		if (len(haveSet) > 0 || request.Stored == nil) && pointer.IsHeld() && h.read.MeetsHistory(pointer.Channels) {
 			state, err := r.loadState(id, pointer)
 			if err == nil && request.Stored != nil {
 				*request.Stored, err = r.readStoredFingerprints(id, state)
