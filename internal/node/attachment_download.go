@@ -259,6 +259,12 @@ func (l *link) sendDatabaseContent(ctx context.Context, method, serverURL, endpo
 	return response, err
 }
 
+func (l *link) hasDisconnectedPeer() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.ContainsFunc(l.groups, func(group *serverGroup) bool { return group.isPeer && !group.connected })
+}
+
 // ServeAttachment answers the request of a download, unless it returns an error before the response has begun.
 func (n *Node) ServeAttachment(ctx context.Context, w http.ResponseWriter, query url.Values, handle *store.Handle) (err error) {
 	if query.Has(retainedAfterParameter) {
@@ -293,6 +299,8 @@ func (n *Node) ServeAttachment(ctx context.Context, w http.ResponseWriter, query
 		w.WriteHeader(http.StatusAccepted)
 		_, err = io.WriteString(w, "{\"ok\":true}\n")
 		return err
+	} else if errors.Is(err, store.ErrAbsentOnServer) && query.Get("forward") == "false" && l != nil && l.hasDisconnectedPeer() {
+		return fmt.Errorf("%w: a peer of this hub is unreachable", store.ErrNotDownloaded)
 	} else if err != nil {
 		for name, verdict := range absenceErrors {
 			if errors.Is(err, verdict) && !errors.Is(err, store.ErrNotDownloaded) {

@@ -46,6 +46,8 @@ type Options struct {
 	IsUnacknowledged func(leaf *Leaf) bool
 	// KeepsAbbreviations is set on a tablet. Otherwise a received path ends before its first abbreviated ancestor.
 	KeepsAbbreviations bool
+	// LeafWriter, unless 0, replaces Writer for the leaf of AddPath. It belongs to that leaf alone.
+	LeafWriter WriterID
 	// FingerprintDemand requires LoadGaps.
 	FingerprintDemand FingerprintDemand
 	// OnPrune, if set, receives the generation and fingerprint of each superseded
@@ -125,6 +127,9 @@ func (s *State) AddPath(leaf Leaf, revisions []RevisionID, options Options) (Res
 	}
 	if err := validateLeafContent(&leaf); err != nil {
 		return Result{}, err
+	}
+	if options.LeafWriter != 0 && s.versionVector.Counter(options.LeafWriter) > 0 && !s.Contains(leaf.ID) {
+		return Result{}, nil
 	}
 	leaf.Dots = nil
 	m := merger{state: s, options: options, isWrite: true, incoming: []branch{{Leaf: leaf, ancestors: ancestors}}}

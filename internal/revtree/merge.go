@@ -372,6 +372,8 @@ func (m *merger) assignDots(b *branch) {
 	case b.outcome == outcomeReissued:
 		m.result.ReissuedLeaves++
 		b.Dots = s.issueDot(&m.options, counterReissued)
+	case m.isWrite && m.options.LeafWriter != 0:
+		b.Dots = s.issueDot(&Options{DocumentID: m.options.DocumentID, Writer: m.options.LeafWriter}, counterOriginal)
 	case m.isWrite:
 		b.Dots = s.issueDot(&m.options, counterOriginal)
 	case m.options.VerifyID != nil && !m.options.VerifyID(&b.Leaf, b.getPath().getParent()):

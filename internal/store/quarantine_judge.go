@@ -300,6 +300,7 @@ func (h *Handle) replayEdits(id string, edits []Edit) error {
 		if edit.ID != id || len(edit.Path) == 0 {
 			return fmt.Errorf("%w: a pending record of document %q has an edit without a path, or of document %q", ErrInvalidArgument, id, edit.ID)
 		}
+		edit.isForwarded = true
 		if len(edit.Body) == 0 {
 			edit.Body = []byte("{}")
 		}

@@ -84,6 +84,8 @@ var FullAccess = Access{ReadAll: true, WriteAll: true, Tier: TierHub}
 
 // Edit is one write to a document.
 type Edit struct {
+	isForwarded bool
+
 	ID       string
 	Parent   revtree.RevisionID
 	Deleted  bool

@@ -333,6 +333,9 @@ func (t *transaction) addPath(c *change, edit *Edit, leaf revtree.Leaf, options 
 		leaf.Body = []byte("{}")
 	}
 	isRepeated := held != nil && err == nil
+	if edit.isForwarded {
+		options.LeafWriter = revtree.WriterID(leaf.ID.Fingerprint())
+	}
 	result, err := c.state.AddPath(leaf, edit.Path, options)
 	if err != nil {
 		return err
