@@ -15,3 +15,6 @@ An edit of the redundant merge, and a move that has lost, remain conflicts.
 **Cost.** One walk of the branch for each loser with other channels. `_diff` reports `channels_differ` until the merge.
 
 **Test.** `TestRedundantMergeWithFormerChannelsIsNoConflict`, in both leaf orders. The real processes now list no conflict, and show the resolution in all 20 orders.
+
+**A tester model** ran 15 cases of edits, deletions, moves and resolutions beside the new merge, on six orders each, on real processes. No edit was lost, no node diverged, and each order had the same crew as at dc4ce88c.
+A client that deletes a leaf during that merge can leave a listed conflict. If it also edits the other leaf, that happens without a move too, and at dc4ce88c.
