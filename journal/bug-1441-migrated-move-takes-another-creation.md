@@ -31,3 +31,6 @@ A move that a depot has accepted before its own upgrade has no known author, and
 **Tests.** `TestMigratedMoveOfADepotsCreationDoesNotMoveTheHubsCreation`, `TestMigratedMoveToADepotsCreationFollowsOnlyAChannelOfItsAuthor` and `TestMigratedMoveThroughALaggingDepotDoesNotUndoAMoveToAnotherCrew`.
 
 A tester model ran 2,400 causally ordered writes with random moves by tablets of 0.5.0 through three depots that were cut off at random. No move was ignored or quarantined. A restore of the hub showed bug 1880.
+
+**The simulation's reference** still had the former rule, so CI failed at cac3f2af: seed 19 expected a tablet to follow a depot's move out of a channel that the depot lacks, which the hub had refused.
+That showed in 6 of 40 interleavings. The reference now has this rule, and still requires exactly one result (`TestMigratedMoveLeavesOnlyTheChannelsOfItsAuthor`).

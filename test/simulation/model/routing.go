@@ -14,7 +14,7 @@ type Assignment struct {
 	Generation, Fingerprint uint64
 	Source, Channels        []string
 	IsFinal                 bool
-	// IsMigrated marks an assignment of release 0.4.0, which follows any lower number, and yields to another of its own.
+	// IsMigrated marks an assignment of release 0.4.0, which may skip numbers, and yields to another of its own.
 	IsMigrated bool
 	// IsOverruled marks a correction that a hub has rejected. It follows no assignment.
 	IsOverruled bool
@@ -49,13 +49,18 @@ func (r Routing) deriveChannels(leaves Frontier) []string {
 		next = findBest(func(a Assignment) bool { return a.Number == 0 })
 	}
 	var current Assignment
+	// A provisional migrated move that names its author leaves only channels that the author holds.
+	followsAsMigrated := func(a Assignment) bool {
+		isHeld := Intersects(a.Source, current.Channels) || len(a.Source) == 0 && len(current.Channels) == 0
+		return a.IsMigrated && a.Number > current.Number && (a.IsFinal || a.Author == "" || isHeld)
+	}
 	for next != nil {
 		current = *next
 		next = findBest(func(a Assignment) bool {
-			return a.Number == current.Number+1 && !a.IsOverruled && (a.IsMigrated || slices.Equal(a.Source, current.Channels))
+			return a.Number == current.Number+1 && !a.IsOverruled && (followsAsMigrated(a) || !a.IsMigrated && slices.Equal(a.Source, current.Channels))
 		})
-		if index := slices.IndexFunc(r.Assignments, func(a Assignment) bool { return a.IsMigrated && a.Number > current.Number }); next == nil && index >= 0 {
-			next = findBest(func(a Assignment) bool { return a.IsMigrated && a.Number == r.Assignments[index].Number })
+		if index := slices.IndexFunc(r.Assignments, followsAsMigrated); next == nil && index >= 0 {
+			next = findBest(func(a Assignment) bool { return followsAsMigrated(a) && a.Number == r.Assignments[index].Number })
 		}
 	}
 	// The readers of its history read a tombstone that an administrator has copied without channels.
