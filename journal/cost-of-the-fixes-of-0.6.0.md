@@ -1,7 +1,7 @@
 # What the fixes of 0.6.0 cost
 
 Commit dc4ce88c ran alternately with 5c3bcd0d (0.5.0), with seeds 1 to 3, on otherwise idle VMs of 32 cores. Both versions used the benchmark of dc4ce88c.
-[docs/performance.md](../docs/performance.md) has the commands and ranges. No run of Coppice had a violation. The fixes after dc4ce88c are not measured here.
+[docs/performance.md](../docs/performance.md) has the commands and ranges. No run of Coppice had a violation.
 
 | Median of three runs | 0.5.0 | dc4ce88c |
 |---|---|---|
@@ -16,6 +16,17 @@ Commit dc4ce88c ran alternately with 5c3bcd0d (0.5.0), with seeds 1 to 3, on oth
 | Scan that matches a day; everything, thousand documents a second | 702; 240 | 580; 150 |
 
 No median of the catch-up is worse than the range of 0.5.0. The set-up and the bulk reads are slower.
+
+## The release
+
+cac3f2af then alternated with 0.5.0 in the same way. Every run verified its answers. One `lan` run of cac3f2af took 62 s to start its fleet.
+
+| Seeds 1, 2, 3 | 0.5.0 | cac3f2af |
+|---|---|---|
+| `cellular`: p99, s | 4.42, 4.71, 4.36 | 3.11, 3.31, 3.25 |
+| `cellular`: hub CPU, ms | 70, 76, 62 | 82, 70, 70 |
+| `lan`: p99, ms | 309, 278, 272 | 267, 269, 295 |
+| `lan`: hub CPU, ms | 41, 43, 38 | 40, 43, 44 |
 
 ## The last 78 commits
 
