@@ -20,3 +20,7 @@ But 200 forwarded edits of one order left 200 entries in its version vector, whe
 That permanent cost on ordinary traffic outweighs a conflict after a disk loss without a backup, so it was not merged. A device could also predict such an id, and cover the edit before it arrives.
 
 **Test.** `TestForwardedStockRevisionDoesNotReturnAsAConflictOnAnEmptyHub` is expected to fail. The checker is unchanged, so the seed is not in `failed_seeds`.
+
+**Seed 960011141** is the same bug, at b0c84377. The depot forwarded the stock revision `7-faf236`, and its branch reached generation 14 with a `revs_limit` of 1. The only hub, which had no backup, lost its disk,
+and the depot started from a volume snapshot that still held the record. A build that logged each merge showed that the hub merged the tablet's state and then replayed the record, which gave `7-faf236` a new dot.
+This seed is not in `failed_seeds` either.

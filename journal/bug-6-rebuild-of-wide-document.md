@@ -86,3 +86,7 @@ An earlier leaf still returns if the kept one forks from it, if it precedes the 
 
 **Seed 950010765** is such a case. A damaged sector of a hub's log left 7 of an order's 47 live leaves, and the earlier leaf `4-563ac1`. Imports had superseded that one with a `revs_limit` of 1,
 before its kept child `5-10e6e2` arrived from another hub, so neither a path nor a lineage links the two. The checker is unchanged, so the seed is not in `failed_seeds`.
+
+**Seed 960007395** is the case of a fork, at b0c84377. A tablet lost a table with the body of its live leaf `12-694d9c`, and with the deletion of the earlier leaf `1-f19dcc`, which has the same lineage.
+The kept leaf `22-35efa1` forks from that branch at generation 11, and has another lineage and a pruned path. A build that logged the salvaged parts showed this, and that the fingerprint of `1-f19dcc` survived.
+With `12-694d9c` lost, the salvage must keep `1-f19dcc` as the possible last copy of that branch. The checker is unchanged, so the seed is not in `failed_seeds`.
