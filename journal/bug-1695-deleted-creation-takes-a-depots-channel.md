@@ -22,4 +22,4 @@ The record then waits in the quarantine, like that of an order which is not dele
 **Tests.** `TestDeletedCreationKeepsItsChannelThroughAnUnlistedDepot` and `TestDeletedCreationWithAMistypedChannelPassesAnUnlistedDepot`. The seed needs a changed configuration, so it is not in `failed_seeds`.
 
 A tester model uploaded 10 histories of deleted creations through an unlisted depot, on separate processes, with tablets of 0.5.0 and 0.6.0. No valid channel was substituted. Before the fix, four of the histories showed the bug.
-A deleted order that has also been in a channel of the depot can end in that channel, instead of its last one, as before.
+A deleted order that has also been in a channel of the depot can end in that channel, instead of its last one, as before: [bug 2021](bug-2021-deleted-creation-ends-in-an-intermediate-channel.md).

@@ -18,3 +18,5 @@ An edit of the redundant merge, and a move that has lost, remain conflicts.
 
 **A tester model** ran 15 cases of edits, deletions, moves and resolutions beside the new merge, on six orders each, on real processes. No edit was lost, no node diverged, and each order had the same crew as at dc4ce88c.
 A client that deletes a leaf during that merge can leave a listed conflict. If it also edits the other leaf, that happens without a move too, and at dc4ce88c.
+That breaks no promise: the deletion is a rejection ([bug 770](bug-770-merge-overrides-stock-resolution.md)), and `docs/history.md` says that the conflict is listed again "if the client also edited the leaf that it kept".
+The two leaves are the merge and the edit. Neither descends from the other, so guarantee 6 does not apply, and no value is lost. The conflict is needless all the same, since that merge changes nothing.

@@ -14,8 +14,7 @@ If the depot kept its disk, the move returned.
 **Test.** `TestOnlyHubOnAnEmptyDiskKeepsMembershipsThatNoDepotReturns`.
 
 A tester model then tried a stale record, a lagging depot, older and newer backups, rotated and revoked keys, two losses in a row, a second hub, and a full configuration directory.
-A stale record undid no change that a server still held. It found [bug 1980](bug-1980-damaged-fleet-record.md). These leads are left:
+A stale record undid no change that a server still held. It found [bug 1980](bug-1980-damaged-fleet-record.md) and [bug 2020](bug-2020-fleet-record-is-stale-after-a-peer.md). These leads are left:
 
 - A restored backup ignores a later record, and then overwrites it. The revocations that only the record held are lost.
-- The record stays as it was once the hub has a peer. If every server later loses its disk and the link is removed, the hub restores that old record, with the tokens that were revoked since.
 - The end of a recovery does not wake the updates, so the record can then lag by a minute.

@@ -29,7 +29,6 @@ At 8e844e3f, 22 of 373 fail. `load` and `reconnect` were not run.
 - Once, at a load average over 600, a caught-up tablet listed its former crew's orders for two minutes.
 - One of 56 conflicts with `unknown_base` fits none of the manual's causes. The promise check now only requires complete history rows there.
 - The hubs' sync of new documents takes 5.1 to 5.6 CPU seconds, where 0.5.0 takes 1.9 to 2.4.
-- An order that a tablet moves there and back, deletes, and sends through an unlisted depot ends in the intermediate channel.
 - A hub's slow clock can hide a second restore from a backup that predates the first (bug 1310). From reading.
 - The journal files of bugs 1694, 1699 and 1920 have further leads.
 

@@ -3,8 +3,10 @@ package node_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/portmere/coppice/internal/store"
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -64,4 +66,33 @@ func TestDeletedCreationWithAMistypedChannelPassesAnUnlistedDepot(t *testing.T) 
 		f.requireQuarantine(0)
 		f.requireUploaded()
 	})
+}
+
+// Bug 2021. The depot may write only the intermediate channel. The direct upload is the control.
+func TestDeletedCreationEndsInItsLastChannel(t *testing.T) {
+	for _, upstream := range []string{"hub", "depot"} {
+		t.Run(upstream, func(t *testing.T) {
+			if upstream == "depot" {
+				knownbug.ExpectFailure(t, 2021, `the hub has the channels ["other"]`)
+			}
+			runQuarantineTest(t, func(f *quarantineFixture) {
+				f.connectTablet(upstream)
+				f.forwardDeletedCreation(store.Access{Name: "tablet", Read: []string{"other"}, WriteAll: true}, "crew", "other", "crew")
+				time.Sleep(time.Minute) // The hub reviews the forwarded record.
+				if len(f.hub.getDatabase().ListPendingRecords()) > 0 {
+					// Only a quarantined push needs a direct upload. After a merged one, its result depends on the interleaving.
+					f.connectTablet("hub")
+					f.uploadEdits()
+				}
+				require.NoError(f.t, f.hub.getHandle().View("report", func(stored *store.Document) error {
+					if channels := stored.State.Routing().Channels(); !slices.Equal(channels, []string{"crew"}) {
+						f.t.Errorf(`the hub has the channels %q, expected ["crew"]`, channels)
+					}
+					return nil
+				}))
+				f.requireQuarantine(0)
+				f.requireUploaded()
+			})
+		})
+	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/portmere/coppice/internal/auth"
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
 )
 
@@ -224,5 +225,30 @@ func TestOnlyHubRejectsADamagedFleetRecord(t *testing.T) {
 		f.startServers()
 		time.Sleep(quietTime)
 		hub.requireReply(t, f.fleetToken, "GET /orders", http.StatusOK, "")
+	})
+}
+
+// Bug 2020. The hub writes its fleet record while it has no link, and the revocation follows the addition of its peer.
+func TestOnlyHubOnAnEmptyDiskRejectsATokenRevokedWhileItHadAPeer(t *testing.T) {
+	knownbug.ExpectFailure(t, 2020, "GET /orders on hub0: 200")
+	runAuthScenario(t, 2, func(t *testing.T, f *authFleet, depot *authServer) {
+		hub := f.hubs[0]
+		stolenToken := f.requestToken(hub, "stolen", auth.RoleTablet, auth.DefaultLifetime).Token
+		for _, link := range []node.Link{{}, hub.link} {
+			hub.losePower()
+			hub.link = link
+			hub.startProcess()
+			time.Sleep(quietTime)
+		}
+		hub.requireReply(t, "", "DELETE /_credentials/stolen", http.StatusOK, "")
+		time.Sleep(quietTime)
+		for _, s := range f.servers {
+			s.replaceDisk(nil)
+		}
+		hub.link = node.Link{}
+		hub.startProcess()
+		depot.startProcess()
+		time.Sleep(quietTime)
+		hub.requireReply(t, stolenToken, "GET /orders", http.StatusUnauthorized, "")
 	})
 }
