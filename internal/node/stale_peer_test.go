@@ -1,12 +1,14 @@
 package node_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/portmere/coppice/internal/node"
+	"github.com/portmere/coppice/internal/replicate/transport"
 	"github.com/portmere/coppice/internal/store"
 	"github.com/portmere/coppice/test/knownbug"
 	"github.com/portmere/coppice/test/require"
@@ -119,6 +121,35 @@ func TestOldHubWithAStalePeerHasTheWritesOfAnUnreachableDepot(t *testing.T) {
 		f.startServingPeer(t)
 		f.requireFirstAnswer(t, 10*time.Minute)
 	})
+}
+
+// runSlowDialTest lets the depot begin a dial of 600 ms at retryDelay after the start of the hub.
+func runSlowDialTest(t *testing.T, retryDelay time.Duration) {
+	runStalePeerTest(t, []string{"backup"}, func(t *testing.T, f stalePeerFixture) {
+		waitUntilQuiescent()
+		f.hub.fleet.replacedConnect = func(ctx context.Context, serverURL, database, token string) (transport.Connection, error) {
+			if token == "depot" {
+				time.Sleep(600 * time.Millisecond)
+			}
+			conn, err := f.hub.fleet.dial(ctx, serverURL, database, token)
+			if err != nil {
+				return transport.Connection{}, err
+			}
+			return transport.WrapStream(conn), nil
+		}
+		f.startServingPeer(t)
+		f.requireFirstAnswer(t, retryDelay)
+	})
+}
+
+func TestOldHubWithAStalePeerAwaitsASlowDialAfterAShortBackoff(t *testing.T) {
+	runSlowDialTest(t, 3*time.Second)
+}
+
+// The backoff of a reachable depot lasts up to 4.2 s.
+func TestOldHubWithAStalePeerAwaitsASlowDialAfterTheLongestBackoff(t *testing.T) {
+	knownbug.ExpectFailure(t, 2050, "hub holds generations [1]")
+	runSlowDialTest(t, 4200*time.Millisecond)
 }
 
 func TestWriteOnAStaleAnswerBecomesAConflictWithALateDepotsWrite(t *testing.T) {
