@@ -94,7 +94,10 @@ func simulateFleet(t *testing.T, seed uint64, variant Variant, traceOutput io.Wr
 		// The clock stops when this function returns, so a goroutine that the scheduler has just preempted would count as a leak.
 		const maximumPreemption = 33 * time.Millisecond
 		if configuration.PreemptRate > 0 {
-			defer time.Sleep(maximumPreemption)
+			defer func() {
+				scheduler.DisablePreemption() // A timer may start another goroutine during the sleep.
+				time.Sleep(maximumPreemption)
+			}()
 		}
 		f = newFleet(configuration, random)
 		f.output = traceOutput

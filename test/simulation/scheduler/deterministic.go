@@ -22,6 +22,9 @@ func Start(seed uint64, preemptRate int) (stop func()) {
 	return runtime.StopSimulation
 }
 
+// DisablePreemption prevents further preemptions until the next Start. Those in progress continue.
+func DisablePreemption() { runtime.DisableSimulationPreemption() }
+
 // Stall blocks the caller for duration. The caller may hold locks.
 func Stall(duration time.Duration) { time.Sleep(duration) }
 

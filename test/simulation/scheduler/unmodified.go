@@ -11,6 +11,9 @@ import (
 // Start has no effect on the unmodified runtime.
 func Start(uint64, int) (stop func()) { return func() {} }
 
+// DisablePreemption has no effect on the unmodified runtime.
+func DisablePreemption() {}
+
 // Stall yields the processor, more often for a longer duration. It cannot sleep: the caller may hold a
 // mutex, and the synctest clock does not advance while another goroutine waits for that mutex.
 func Stall(duration time.Duration) {
