@@ -16,3 +16,6 @@ that the caller has just seen. Repeating the sync with the refusing server until
 
 **Test.** `TestRefusalOfAOneShotSyncEndsOnceTheLaggingHubHasTheDocument` is expected to fail, and did in 200 of 200 runs.
 Its first version passed: if the continuous session has been idle for 3 minutes, a new one replaces it 250 ms after the sync, and acknowledges again. Why it is replaced was not traced.
+
+**Seed 960010062** shows it on a depot, with no sync by a user. Its ledger was printed at each acknowledgement. The connected hub had acknowledged sequence 22 with no refusal.
+125 ms later `runStandbySyncs` ended a one-shot sync with another hub, which still lacked a move, and acknowledged 22 with the refusal. The seed is not in `failed_seeds`.
