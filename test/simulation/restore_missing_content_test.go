@@ -31,7 +31,7 @@ func TestRestoredHubsServeAlthoughAnAttachmentIsLost(t *testing.T) {
 		for _, hub := range f.hubs {
 			hub.startProcess()
 		}
-		time.Sleep(10 * time.Minute)
+		time.Sleep(2 * time.Minute)
 		for _, hub := range f.hubs {
 			hub.requireReply(t, f.fleetToken, "GET /orders/first", http.StatusOK, "")
 		}
