@@ -16,6 +16,20 @@ After such a timeout the checker judges a fleet that has not converged, so it li
 
 The fault test with `-race` also found [bug 2000](bug-2000-admission-writes-a-shared-handle.md).
 
+CI at cac3f2af failed on an idle machine, because the simulation's reference lacked the rule of bug 1441. That bug's file has the correction.
+
+## Fresh seeds
+
+8 of the seeds 960000001 to 960020000 failed on the product code of the release.
+
+| Seeds | Bug |
+|---|---|
+| 960007395; 960011141; 960010062 | 6; 1692; 1699 |
+| 960011427; 960019355; 960014629 | 2040; 2050; 2060, all new and open |
+| 960003228, 960018958 | 2041, in the simulator, since fixed. A model that did not write that fix has read it: the check for leaks is unchanged |
+
+The variants last ran with fresh seeds at dca7ef01, where 2 of 4,240 failed, with bugs 1698 and 1699.
+
 ## Reproduction scripts
 
 At 8e844e3f, 22 of 373 fail. `load` and `reconnect` were not run.
@@ -30,6 +44,8 @@ At 8e844e3f, 22 of 373 fail. `load` and `reconnect` were not run.
 - One of 56 conflicts with `unknown_base` fits none of the manual's causes. The promise check now only requires complete history rows there.
 - The hubs' sync of new documents takes 5.1 to 5.6 CPU seconds, where 0.5.0 takes 1.9 to 2.4.
 - A hub's slow clock can hide a second restore from a backup that predates the first (bug 1310). From reading.
+- One of six storms took 62 s to start its 302 processes. A small Go program shows such a pause if a blocking read starts together with a stop-the-world pause, and no timer is pending.
+  `serve --exit-on-stdin-close` starts such a read, but 35,845 of its starts did not stall. Commit d20c26bd has the experiments, and starts the read later. It is not merged, because that cause is unconfirmed.
 - The journal files of bugs 1694, 1699 and 1920 have further leads.
 
 ## Attempts that are only in history
