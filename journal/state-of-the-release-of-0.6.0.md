@@ -31,6 +31,7 @@ At 8e844e3f, 22 of 373 fail. `load` and `reconnect` were not run.
 - The hubs' sync of new documents takes 5.1 to 5.6 CPU seconds, where 0.5.0 takes 1.9 to 2.4.
 - An order that a tablet moves there and back, deletes, and sends through an unlisted depot ends in the intermediate channel.
 - A hub's slow clock can hide a second restore from a backup that predates the first (bug 1310). From reading.
+- A rare start of a process takes 60 s. The cause in [bug 2010](bug-2010-start-pauses-for-a-minute.md) is inferred. If it recurs, send that process SIGQUIT.
 - The journal files of bugs 1694, 1699 and 1920 have further leads.
 
 ## Attempts that are only in history

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/portmere/coppice/internal/config"
+	"github.com/portmere/coppice/internal/node"
 	"github.com/portmere/coppice/internal/server"
 	"github.com/portmere/coppice/internal/version"
 )
@@ -42,11 +43,15 @@ The node writes its URL to DATA/server-url, and is ready when GET /_up returns 2
 			debug.SetTraceback("crash")
 			ctx, cancel := context.WithCancel(command.Context())
 			defer cancel()
-			if exitOnStdinClose {
-				go func() {
-					_, _ = io.Copy(io.Discard, command.InOrStdin()) // an error also means that the parent is gone
-					cancel()
-				}()
+			// The read starts only once the node is open and has timers. If a blocking read starts together with a
+			// stop-the-world pause, Go 1.26 stays paused until the next timer, or 60 s or more without one (bug 2010).
+			watchStdin := func(context.Context, *node.Node) {
+				if exitOnStdinClose {
+					go func() {
+						_, _ = io.Copy(io.Discard, command.InOrStdin()) // an error also means that the parent is gone
+						cancel()
+					}()
+				}
 			}
 			// Every garbage collection would mark the flags of the other commands, which are a third of a tablet's pointers.
 			root := command.Root()
@@ -54,7 +59,7 @@ The node writes its URL to DATA/server-url, and is ready when GET /_up returns 2
 			if settings.Role == "tablet" {
 				tuneRuntimeForTablet()
 			}
-			return server.Run(ctx, settings, version.Get(), command.ErrOrStderr(), releaseMemoryWhenIdle)
+			return server.Run(ctx, settings, version.Get(), command.ErrOrStderr(), releaseMemoryWhenIdle, watchStdin)
 		},
 	}
 	config.AddFlags(command.Flags())
