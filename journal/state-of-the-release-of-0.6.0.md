@@ -16,7 +16,12 @@ After such a timeout the checker judges a fleet that has not converged, so it li
 
 The fault test with `-race` also found [bug 2000](bug-2000-admission-writes-a-shared-handle.md).
 
-CI at cac3f2af failed on an idle machine, because the simulation's reference lacked the rule of bug 1441. That bug's file has the correction.
+CI at cac3f2af failed on an idle machine, because the simulation's reference lacked the rule of bug 1441. That bug's file has the correction. b0c84377 then passed.
+
+## The last promise check
+
+On the product code of the release, 20 of 20 runs passed, with 56,478 acknowledged writes, 128,504 reads and 406 faults. Three of them plant defects, which the checkers reported.
+The checkers released 7 quarantined records, so they do not show bug 1601.
 
 ## Fresh seeds
 
